@@ -246,7 +246,7 @@ linters:
         - {pattern: '^wire\.(Network|TCP)\.(Dial|Listen)$', msg: only the network layer dials and listens}
         - {pattern: '^gate\.Port\.Consult$', msg: only a link gives a port its facts}
         - {pattern: '^merge\.(Files|Favouring|Diff|Between)$', msg: outsiders' text goes through package confined}
-        - {pattern: '^replicate\.Revision\.Support$', msg: ask the vault for its standing}
+        - {pattern: '^(replicate|history)\.Revision\.Support$', msg: ask the vault for its standing}
         - {pattern: '^vault\.Vault\.Copy$', msg: a text leaves its scope through the door}
 
   exclusions:
@@ -267,7 +267,7 @@ linters:
         path: '^internal/content/merge/'
         text: package confined
       - linters: [forbidigo]
-        path: '^internal/(sync/replicate/|content/vault/standing\.go$)'
+        path: '^internal/(sync/(replicate|history)/|content/vault/standing\.go$)'
         text: its standing
       - linters: [forbidigo]
         path: '^internal/(app/guard/door|content/vault)/'

@@ -34,9 +34,7 @@ run_on_own_cores() {
 	run_stage "$1" "$2" taskset -c "$(IFS=, && echo "${own[*]}")"
 }
 
-# run_when_idle NAME COMMAND runs a stage on any core that has nothing else to do.
-run_when_idle() { run_stage "$1" "$2" chrt --idle 0; }
-export -f run_stage run_on_own_cores run_when_idle
+export -f run_stage run_on_own_cores
 
 # deal AT_ONCE RUNNER PATTERN runs those of the stages on standard input whose names match.
 deal() {

@@ -24,6 +24,7 @@ const (
 	CodeConflict       = schema.CodeConflict
 	CodeStillHasAccess = schema.CodeStillHasAccess
 	CodeHeld           = schema.CodeHeld
+	CodeUpgrade        = schema.CodeUpgrade
 	CodeNoKey          = schema.CodeNoKey
 	CodeDamaged        = schema.CodeDamaged
 	CodeFull           = schema.CodeFull

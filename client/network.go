@@ -16,12 +16,22 @@ type (
 	ExpelRequest = schema.ExpelRequest
 	// Provider says what the loss of one provider would do.
 	Provider = schema.Provider
+	// ReleaseCount says how many run one version.
+	ReleaseCount = schema.ReleaseCount
 	// WriteOffRequest names a provider that is gone for good.
 	WriteOffRequest = schema.WriteOffRequest
 	// PeerHealth is how a community peer stands.
 	PeerHealth = schema.PeerHealth
 	// NetworkPeerState says whether a community peer answers.
 	NetworkPeerState = schema.NetworkPeerState
+	// Hosted is what a community peer stores for others.
+	Hosted = schema.Hosted
+	// HostedSpace is one of those spaces.
+	HostedSpace = schema.HostedSpace
+	// DropRequest has a community peer stop hosting a space, or serving one public page.
+	DropRequest = schema.DropRequest
+	// Dropped says what was dropped.
+	Dropped = schema.Dropped
 	// AdmitRequest makes a community peer a member of the network.
 	AdmitRequest = schema.AdmitRequest
 	// NetworkPolicy says whom a community peer takes into its directory.
@@ -65,4 +75,14 @@ func (c *Client) WriteOff(ctx context.Context, provider string) ([]NetworkPeer, 
 // SetNetworkPolicy chooses whether this community peer takes in only those that a member has admitted.
 func (c *Client) SetNetworkPolicy(ctx context.Context, policy NetworkPolicy) (Network, error) {
 	return post[Network](ctx, c, "/v1/network/policy", policy)
+}
+
+// Hosted lists the spaces that this community peer stores, largest first.
+func (c *Client) Hosted(ctx context.Context) (Hosted, error) {
+	return get[Hosted](ctx, c, "/v1/hosted", nil)
+}
+
+// Drop has this community peer give up a space, or stop serving a public page. An error of [CodeTimeout] comes with the result.
+func (c *Client) Drop(ctx context.Context, req DropRequest) (Dropped, error) {
+	return postChange[Dropped](ctx, c, "/v1/hosted/drop", req)
 }

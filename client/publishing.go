@@ -19,6 +19,15 @@ func (c *Client) Publish(ctx context.Context, req PublishRequest) (Published, er
 	return p, WriteOptions{Wait: req.Wait}.Explain(p.State, p.Trouble)
 }
 
+// PreviewPublic opens what [Client.Publish] would give the public of a version, or of the current one if version is empty.
+func (c *Client) PreviewPublic(ctx context.Context, doc Doc, version string) (*Content, error) {
+	query := docParams(doc)
+	if version != "" {
+		query.Set("version", version)
+	}
+	return c.content(ctx, request{method: http.MethodGet, path: "/v1/publication/preview", query: query})
+}
+
 // Publications lists the public documents of a space, or of all if space is empty.
 func (c *Client) Publications(ctx context.Context, space string) ([]Publication, error) {
 	return get[[]Publication](ctx, c, "/v1/publications", params("space", space))

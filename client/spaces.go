@@ -6,9 +6,9 @@ import (
 	"harborline/schema"
 )
 
-// CreateSpace makes a space owned by this person.
+// CreateSpace makes a space owned by this person. An error of [CodeTimeout] comes with the result.
 func (c *Client) CreateSpace(ctx context.Context, req SpaceRequest) (Space, error) {
-	return post[Space](ctx, c, "/v1/spaces", req)
+	return postChange[Space](ctx, c, "/v1/spaces", req)
 }
 
 // Spaces lists the spaces by name.

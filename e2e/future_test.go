@@ -50,6 +50,7 @@ func TestHomeOrStoreFromTheFutureIsRefusedUnchanged(t *testing.T) {
 		says    []string
 	}{
 		{"settings.json", func([]byte) []byte { return []byte(`{"format": 99, "peers": "of another type"}`) }, []string{"format 99", "upgrade"}},
+		{"settings.json", func([]byte) []byte { return []byte(`{"format": 3, "rules": 99, "a_later_setting": true}`) }, []string{"a later release", "upgrade"}},
 		{"store/log/control", func(control []byte) []byte {
 			for _, header := range [][]byte{control, control[512:]} {
 				endian.LittleEndian.PutUint32(header[16:], 99)

@@ -38,8 +38,8 @@ func TestOffboardingExits3IfTheyMayBeInAClosedGroup(t *testing.T) {
 	editor.run("join", owner.grant(editor, "paper", client.Write).Link)
 	editor.reads("paper:a", "text")
 
-	if o := editor.try("offboard", leaver.Card, "--yes", patiently); o.code != 3 || !strings.Contains(o.stderr, "closed group of: paper") {
+	if o := editor.try("offboard", leaver.Card, "--yes", "--only-mine", patiently); o.code != 3 || !strings.Contains(o.stderr, "closed group of: paper") {
 		t.Errorf("offboarding by someone who is not shown the group: %v", o)
 	}
-	owner.run("offboard", leaver.Card, "--yes", patiently)
+	owner.run("offboard", leaver.Card, "--yes", "--only-mine", patiently)
 }

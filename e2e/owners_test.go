@@ -91,9 +91,9 @@ func TestTrusteesReplaceTheOnlyOwnerWhoseSuccessorOffboardsAFreelancer(t *testin
 	}
 	freelancer.isRefused(hosts[1], deputy.put("desk:next.md", "not for the freelancer", client.Replicated))
 	deputy.reads("desk:story.md", "written afterwards")
-	chair.run("offboard", freelancer.Card, "--yes")
+	chair.run("offboard", freelancer.Card, "--yes", "--only-mine")
 	eventually(t, func() error {
-		if o := deputy.try("offboard", freelancer.Card, "--yes"); o.code != 0 || !strings.Contains(o.stdout, "in none of your spaces") {
+		if o := deputy.try("offboard", freelancer.Card, "--yes", "--only-mine"); o.code != 0 || !strings.Contains(o.stdout, "in none of your spaces") {
 			return client.Errorf(client.CodeStillHasAccess, "%v", o)
 		}
 		return nil

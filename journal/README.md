@@ -12,6 +12,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A peer sends only under a lease from most hosts](lease.md) | A bound on a cut-off host, which had served a revoked reader for 12 minutes |
 | [A host proves itself at every start](proof.md) | A rolled-back disk undoes no removal. Three hosts pause 5 to 10 times as long, and a lone host waits for the admins |
 | [Which faults of hosts need a person](waits-for-a-person.md) | A pact that expires was built for a power cut while one of three hosts is gone. It leaked, and was undone. Each wait that is left has a twin history in which going on would leak |
+| [Trying to refute the limits](limits-tried.md) | What a second model tried against each limit of the design, the two that are choices, and designs for those that it refuted |
 | [What is signed after a removal is void, by the hosts' votes](late-cuts.md) | No wrong verdict in about 58,600 states of a model, where every simpler rule had some |
 | [Dated receipts order a write and its author's removal](dated-receipts.md) | None of 1,089 saved writes set aside in the simulation, against 63 of 909 |
 | [A departed writer's version is in time, late or disputed](verdicts.md) | No saved write gives way to an older text in the simulation |
@@ -45,6 +46,8 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A device answers only to a knock](knocking.md) | A stranger cannot recognise a laptop by calling it |
 | [Four size classes in each doubling](size-classes.md) | A host singles out 29% of known files over 2 MiB, against 65%. Large files cost 9% more |
 | [A file is clean only if it is understood](metadata.md) | An unknown part gives a warning, where it passed in silence |
+| [A redacted PDF is made of pictures](redacted-pages.md) | Only pixels pass, so one argument covers all that a PDF can hide |
+| [One web address for a public document](gateway.md) | Two keepers name the gateway, which reads from the hosts for each request |
 | [One guard for every write that reaches new readers](audience-guard.md) | No interface can skip it |
 | [Outsiders ask for a byte offset](publishing.md) | A request cannot name an old version, and the host keeps no state |
 | [Rations for records, and writers join heads](hostile-peers.md) | Strangers cannot add records, and a flood of heads does not stop writing |
@@ -86,6 +89,8 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A shorter retransmission timer](packet-loss.md) | With 1% loss, p99 of a write on one hop fell from 258 to 160 ms |
 | [Remove needless messages, and long holds of the lock](cpu.md) | Hosts make 72,756 socket writes in a small peak run, against 88,661, and `status` no longer holds the lock for 270 ms among 30,000 grants |
 | [Ask again only after two measured round trips](overload.md) | 920 failed writes at four times the peak rate, against 14,800 |
+| [A late feed passes the backlog, and a read opens only new heads](lateness.md) | The burst of a hot space delivers in 0.6 s at p99, against 1.5 s |
+| [Without hosts, name each write to a few colleagues, and keep no tree](colleagues.md) | Just after every host dies, p99 is 1.3 s, against 4.5 to 7.6 s |
 
 ## Catching up
 
@@ -102,7 +107,11 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A space in a file](bundles.md) | It is one side of the usual conversation, written through the gate |
 | [Stable paths](stable-paths.md) | A reader keeps its source until that fails or refuses. It replaced steering by the second |
 | [What many quiet spaces cost](quiet-spaces.md) | Deadlines in place of scans save 4% of the CPU. Wake-ups cost far more |
-| [Messages that carry no document](upkeep.md) | Five hosts send 56 messages for a write. A patch brings that to 46, but fails three tests of relays |
+| [Rounds of writes, and calls that the scheduler does not hear of](wake-ups.md) | Hosts take 11% less CPU at the peak, and an idle peer wakes half as often. Both aims are missed |
+| [What a delivery still costs](costs-left.md) | Over 7,500 spaces it now keeps up, at 1.2 times the first version's CPU and 1.8 times its memory. Each missed target has its limit |
+| [Other figures](other-figures.md) | The lease, large spaces, suspensions, search, and the evidence for long delays |
+| [Messages that carry no document](upkeep.md) | Five hosts sent 56 messages for a write. What was tried first |
+| [One heartbeat for each link, and silent standbys](heartbeats.md) | The hosts send 27 packets for a write in place of 38. Why an idle device cannot reach 100 KB an hour |
 | [Devices pull what a full host cannot push](healing.md) | p99 delivered in a heal fell from 6.7 and 9.7 s to 1.6 and 2.7 |
 | [One table of wants, and urgency follows the item](wants.md) | An edit during a 40 MB join is whole on its last reader in 0.09 s in the simulation, against 14.2 |
 | [Wait on evidence before refusing](refusals.md) | A device no longer denies a space that is on its way |
@@ -126,8 +135,10 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | Decision | What it gained |
 |---|---|
 | [A copy's link is kept in the space](links-in-the-space.md) | A late redaction reaches a copy while its maker is off, and blanks only the passage that was redacted |
+| [Of two moves, one stands](one-move-stands.md) | The other copy ends as if it had moved there too, so nothing has to keep two copies in step |
 | [One check of every merge](last-check.md) | No word that either side has ever cut comes back, for more clashes |
 | [Prose merges word by word, and asks](merging-by-words.md) | Ordinary edits are never blanked or pushed out, for a question whenever a word that was taken out is back. It replaces the entries beside it for prose |
+| [No guess rewrites prose](merging-without-guesses.md) | No splice and no blank by guess, and a name is asked about in other forms and places, for clashes of a whole sentence |
 | [Texts merge by paragraphs](merging.md) | No merge makes a sentence that nobody wrote, for two to three times the conflicts of merging by sentences |
 | [Taking words away wins](removed-words.md) | No offline work undoes a cut, a deletion or an erasure, for more to review and 1 µs on an edit |
 | [An undecided file reaches nobody new](undecided-files.md) | A clash of files that cannot be merged leaks no removal, for one decision by a person |
@@ -145,6 +156,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A folder asks whether a file is open, and matches all renames at once](folders-beside-programs.md) | Renaming 200,000 files loses no history, against about 148,000 |
 | [The first run is a page of the web app](first-run.md) | A newcomer needs no terminal |
 | [A returning device settles its own work](own-work-first.md) | Offline edits wait for the catch-up, and are made again after a move or an erasure |
+| [A redaction goes by IDs and places](redacting.md) | One yes clears a story, its history and its copies, and no word is stored |
 
 ## The program
 
@@ -153,10 +165,12 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A struct for each job](shape.md) | `peer.Peer` went from 442 methods to 56 |
 | [JSON lines, then raw bytes](api.md) | An event with an 11 KB chunk takes about 7 µs, against 136 or more in base64 |
 | [Tune the collector, and return idle memory](single-peer-speed.md) | A full host rests at 237 MB, against 368 |
-| [Cache verified chains](signatures.md) | A repeated chain takes 0.25 µs, against about 70 |
+| [Cache verified chains, and expand the keys of regular signers](signatures.md) | A repeated chain takes 0.25 µs, against about 70. A signature takes half as long |
+| [Less work on the path of a write](device-path.md) | An edit reaches 19 devices in 6.8 ms, against 9.6. A first save with a long history takes 48 ms, against 2,100 |
 | [Bridges: mutual TLS inside a WebSocket](bridges.md) | A laptop that may use only port 443 saves 0.8 s after its start |
 | [The peer in a browser](phones.md) | A phone is a real device, and its stolen key opens only the spaces that were chosen for it |
 | [A library must gain on the main job](dependencies.md) | Signatures and the client need only the standard library |
+| [Taking the history out of `replicate`](splitting-replicate.md) | A script on `go/types` moved a quarter of the package, with equal transcripts. The wall has 87 methods, where a study had guessed 13 |
 
 ## Measuring and checking
 
@@ -175,6 +189,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A second model of the rules, and fresh seeds](second-model.md) | It showed that one host with three devices could appoint another. Fresh seeds found seven more faults |
 | [What a seed costs, and what rare seeds found](seeds.md) | A seed takes 3.9 s, against 8.0 |
 | [Tests that a busy machine cannot fail, and costs that CI counts](ci.md) | A test of whole peers takes 0.3 s in virtual time, and a rise of 5% in a count fails CI |
+| [Tests that fail by chance](chance-failures.md) | Crowding the cores finds races at a fraction of the race detector's cost, and showed one fault of the product |
 | [Benchmarks of delivery in the simulation](delivery-benchmarks.md) | A slow start, burst, heal or flood of grants replays exactly, in under a minute on one core |
 | [Records and keys travel once](records-once.md) | 30,000 grants reach everyone in 8 s, where they took 60 |
 | [Counting every disk of a run on many machines](stock.md) | Sketches of under a byte a version; members are questioned at once |
@@ -188,7 +203,15 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [The guard's record of downloads is a log](handouts.md) | It has no cap, and exporting 20,000 files takes 4.2 s against 8.2 |
 | [The search index is sealed batches on the disk](search-on-disk.md) | A start reads no document again, and an erasure rewrites only the batches that need it. Tesseract runs under Landlock |
 | [Text goes to new readers through one door](one-door.md) | It compares versions and no words. Copies and moves to more readers now need the hosts |
+| [Members, teams and suspension](members.md) | Hosts bring suspensions in with the keepers' proof, and a team's leads pass its access on. Compared with groups as principals |
+| [Volunteers host for members](hosting-for-members.md) | A source's space gets in by a blind token, and an old space by a fellow host's word |
 | [The rebuilt delivery on separate machines](climb.md) | What the largest spaces do at their full rate, on real links |
+| [Where the time goes, on the whole network](where-the-time-goes.md) | What 350 community peers and 60,000 devices wait for, beside what their hardware allows |
+| [An uplink that falls behind says so](strain.md) | It ends a standing overload in a test, and gained nothing in alternating runs, so it is not in the product |
+| [Why new writes wait after a heal](heal-at-a-tenth.md) | Hosts' backlogs pass a write that is once late. Four changes were tried, and none went in |
+| [Upgrading a network in use](upgrades.md) | Levels in the certificate, raises, parking, and releases that peers pass on |
+| [Working through an internet shutdown](shutdowns.md) | A beacon that nothing answers, and a code. A text in a file undid redactions. Three renumbered laptops met in 7 to 14 s |
+| [What each release cost](costs-of-releases.md) | The waits, questions and room that its fixes added, and the promises that it narrowed |
 | [Figures of earlier versions](earlier-figures.md) | The whole network, long histories and folders, as they were last timed |
 
 ## Bugs

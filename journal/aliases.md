@@ -105,3 +105,13 @@ The question is asked once. Peers that leave change whom her key goes to, and a 
 
 Inviting under a name that had an unused link made a new link to the old space, which was meant for a lost link. A second source then read what had been left for the first.
 Reusing only empty spaces would have been a guess too, since another device may have written there. Replacing a link is now a request of its own, which says what the new holder will read.
+
+## Whom a device calls openly
+
+A device that cannot tell whether a community peer is [guarded](../docs/reporters/sources.md) calls it through another, or through any bridge but that peer's own. The carrier sees its address and not its key, and the peer sees the key and not the address. A carrier reaches only its directory, and takes 32 calls to one peer at a time.
+
+| Device | Calls openly |
+|---|---|
+| A computer | Peers that have seen the person's address before. Any unguarded one, if it is the person's only computer or a home peer is giving it the others' lists |
+| A phone or a `--space` device | The four peers that its link names, and the hosts that its spaces then had, if those had seen the person's address or were outside the directory. None of those is guarded |
+| Any with a proxy, or of an identity that began on a phone | All |

@@ -108,3 +108,12 @@ The 6.4 s and the 67 s include rewriting the segments' indexes in its own format
 With the archive and a million versions, a host started in 0.35 s and idled at 39 MB, and a device in 0.26 s at 51 MB. Without one, that start took 11 s, and making it 75 s at a peak of 585 MB.
 Each document adds about 1.1 KB of live memory and 10 µs of starting. Listing a history of 10,000 versions took a device 1.8 to 4 s and 98 MB.
 In the first 40 s of a device's catch-up with 10 million versions, the host stayed under 100 MB, and saves in another space took 10 ms at p99 against 4 before. The rest of that catch-up was not run.
+
+## What is in memory, and when
+
+So is what remains of thinned saves. An erasure brings back to memory what came after its first target, until it is done.
+Deleting a space or a group brings back nothing.
+
+The archive is a [bbolt](https://github.com/etcd-io/bbolt) file in the store's directory, `archive.db` or `archive-sealed.db`, and takes about 200 bytes for each version and 80 for each thinned save.
+It is only a cache of the log. If it is missing, damaged or newer than the log, the peer builds it again. With more than about 260,000 old versions, or 130,000 on a device, it does so as it starts, and [serves nothing until then](earlier-figures.md#long-histories).
+A start that is interrupted keeps what it has built. A device's own versions are archived only once it knows that every host has them, so they may all be in memory during such a start, and stay there in a space with no hosts.

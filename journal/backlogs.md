@@ -50,3 +50,16 @@ with a wiped host that had not yet found the others, with hosts that were all be
 restores and wipes real processes together found most, and simulation the rest. The load tool asks its questions only after the faults, and so cannot.
 
 The refusal lasts only while the backlog brings something every 10 s. Otherwise a full disk, which never finishes comparing, would lock a user out for good.
+
+## The order of a backlog, and who sends it
+
+3. The rest, which share what is left. Most goes to what another host lacks, then to relays, then to late and large writes, and least to backlogs and imports. A write that adds over 1 MiB counts as an import.
+
+A device pulls its backlog in order of need. First come the keys and a **preview**, which is each document's latest version without its history.
+Then come any [old keys](../docs/reference/documents.md), the list of all versions, the current content, and the content of old versions, each newest first. What someone is reading goes ahead of all that, and then what a new write keeps of earlier versions.
+
+The device asks one peer for each item's blobs, and lets each peer owe only a fraction of a second's worth. So the quickest send the most.
+
+- **Relays.** Asked for recent blobs, the primary has the reader's relay send them from its cache. For 4 s the reader asks no other host, which would have to send each of a crowd its own copy.
+- **[Neighbours](../docs/reporters/devices.md).** With over 1 MiB left after a second, a device calls up to four colleagues' devices directly. They exchange only records and blobs, which each checks against the items that it has from a host. A host takes over what becomes urgent, or is left at the end.
+- **Between hosts.** A host that was cut off compares with every other. Each names what it is about to send, and is told to skip what another has named. Peers also tell that host of each large item that they have got another way, so that it does not send a second copy.

@@ -37,3 +37,13 @@ Aliases and sources never use a bridge. It would see one address call both a new
 | Accepting an invitation | 1.05 s | 1.59 s |
 | The first save after a start | 0.79 s | 0.84 s |
 | A save just as the ports close under open connections | 1.25 s | 1.36 s |
+
+## The bridge's handshake, and when one is used
+
+A **bridge** is a community peer that also takes WebSockets, at `wss://HOST/harborline`. Its entry in the directory says so, and an invitation names up to two. One at a loopback IP address is called without TLS, so give it no certificate.
+The caller's first message names a community peer: 32 bytes of key, then its address padded with zeros to 300 bytes. The bridge answers with one byte, which is 0 if it has joined them up. The usual mutual TLS then runs inside.
+A bridge dials only the address in its own directory, and passes nothing on until that peer has proved its key.
+
+A device tries a bridge when a dial of a community peer has failed or taken 750 ms. Once it has needed one it tries both ways at once, so it goes direct again wherever it can. `status` says when it is using a bridge.
+
+A device that knows no live bridge tries those that are gone, but none that its home peer has shown to be expelled.

@@ -109,3 +109,29 @@ Afterwards four runs with those kills, two of `history.json` and one of it as tw
 
 The checker was not loosened. It now judges an order when its signer stores it, and not only when a peer carries it out, since typing on a save that was wrongly thinned gave it up in between.
 On other machines only the author's own order excuses a version. The planted bug in thinning was missed in 2 of 6 runs of 8 s, at a load of over 100, so it runs with `history.json`, which caught it 5 times in 5.
+
+## Exceptions, and the fates of a version that cannot be read
+
+| Check | It fails when |
+|---|---|
+| `permitted-sends` | A peer sends something that its own records do not allow. A former member may also hand over to a host that a later roster in force names |
+| `removal-ends-news` | A removed device is sent records from after its removal, which for a host is the roster that does without it. The hosts' lineage is not examined here, but in the simulation |
+| `no-side-door` | A peer stores or serves content without the item that accounts for it. Only a host or a relay may pass on some of a write before it is stored, and never the last piece. A later piece goes only to a peer that was sent the first |
+
+Every saved version that cannot be read fails `nothing-lost`, and the report says what has become of it. A copy is **whole** if the peer has the version, its ancestors, and all their blobs, epochs and records.
+
+| Fate | Meaning |
+|---|---|
+| lost | No permitted peer has it whole |
+| unknown | No peer is known to have it whole, and some [could not be counted](../docs/checks.md) |
+| locked | No host that is up has its key for the reader, and no connected reader has that key |
+| refused | The reader gave an error such as `not_found`, and did not say that it was behind |
+| at risk | It is whole on fewer than two disks, or on no host that is up |
+| late | It is whole on two disks and on a host that is up, and its key is in reach |
+
+`--json` lists each under `check_details`, with what the hosts lack. If any is late or at risk, a run on one machine goes on asking until five minutes after healing, and says whether all arrived.
+
+Every check above must pass. `permitted-sends` also fails if a parked peer sends more than records, and `no-centre` excuses an old peer only in a space that has the new record.
+The run also fails if a parked peer says that it is in sync, if it is not in sync 60 s after its upgrade, or if any other peer's write or change fails.
+
+- Fates need every machine's summary. They count every disk, unless its machine has heard of less than about a third of the scope's versions, or a version's author and one host have both lost their recordings.

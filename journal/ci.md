@@ -23,7 +23,7 @@ A timed stage mostly waits, and an untimed one only computes. So the timed stage
 in the scheduler's idle class. The untimed stages, with 300 seeds, are `.ci/gate`. The long timed stages are split, so that none ends long after the rest.
 
 More timed stages at once would also have filled the waits. We did not try that, since they would take CPU from each other at the moments when a timer runs.
-The idle class does not shield a timed stage from a shared cache or a sibling hardware thread.
+The idle class does not shield a timed stage from a shared cache or a sibling hardware thread. For that reason the untimed stages [now come afterwards](chance-failures.md#what-was-not-done).
 
 ## Virtual time
 
@@ -52,3 +52,18 @@ are higher than a real peer's. They are for comparing two versions. It has no TL
 Two ranged over maps. The third was the same in 78 runs by itself, and another differed once in two runs of the whole suite. Both write several megabytes.
 A write read as much as its buffer held, and the buffer came from a pool, so earlier tests and the collector could decide how much was cut at once. It now reads one window.
 That is the cause by reading: neither test differed again when run alone, even before the change.
+
+## More ways to run the tests
+
+Both `.ci/gate` and `.ci/run` take a pattern, and then run only the stages whose names match. `.ci/stages timed` lists the stages that go by the real clock.
+Each of those has four cores to itself. `.ci/stages untimed` lists the others, which share all the cores.
+
+It then cannot fail because the machine is slow. A test of a race, a real socket, a synced folder or a restored backup needs real time.
+
+| Where | What |
+|---|---|
+| `sim` | The protocol in a seeded simulation, with crashes and partitions. `.ci/seeds COUNT FIRST` plays more seeds. To replay one, run `go test ./sim -run TestFaultSchedules -first SEED -seeds 1 -frames -v`. With `-transcripts` each test prints a digest of its frames, to compare before and after a change |
+| `TestDelivery` in `sim` | Benchmarks of delivery: `cold`, `burst`, `wave`, `heal`, `wide` and `grants`. `go test ./sim -run TestDelivery/heal -v -scale 1 -seed 2` takes under a minute and 4 GB. `-rate`, `-loss`, `-latest` and `-mixed` vary it |
+| `e2e/known` | A script for each [known issue](../docs/known-issues.md) that has one. `.ci/known` plays them, and expects each to fail. With `--control` a script leaves its trigger out |
+| `internal/ui/web/browser` | The web app in Chromium. It needs `-tags browser`. `-lag 200ms` delays its answers at random, to show races |
+| `.ci/phone` | The phone app in Chromium and Firefox, against real hosts |

@@ -81,3 +81,11 @@ One document of 21 KB, with 60 threads on 60 different versions and 1,200 remark
 | Listing after every passage was reworded, which is a confined diff for each version | 2.8 s |
 | The same again, from remembered places | 56 ms |
 | A newcomer's grant, until they have all the threads | 0.5 s |
+
+## The form of a remark
+
+A document's comments are in a second resource, its **margin**, whose nonce begins with the bytes `00 "margin" 01`. A margin never opens as a document.
+Each comment, reply or resolving is one **remark**: a version of the margin that has no parents, no blobs and no other items that it needs.
+A host can see all of that without a key. It takes a remark from anyone with `comment`, and any other version only from someone with `write`.
+A remark counts for as long as its author may comment. After that it is judged like [the work of a writer who is cut](../docs/reference/lease.md).
+A writer accepts or declines one that is set aside with a version of the margin that has the remark as its parent.

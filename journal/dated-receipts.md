@@ -73,7 +73,7 @@ The remover does not date the cut. [W6](bugs/W6-saved-write-outlives-its-hosts.m
 
 ## Results
 
-From the schedules "with removals and a wrong clock" of `TestFaultSchedules`. The check leaves out the cases that [the lease's page](../docs/reference/lease.md#the-work-of-a-writer-who-is-cut) lists as unknowable.
+From the schedules "with removals and a wrong clock" of `TestFaultSchedules`. The check leaves out the cases that [the lease's page](../docs/reference/lease.md#a-removed-writers-work) lists as unknowable.
 
 | | Seeds | Saved before the removal | Of those, set aside | Signed after the confirmation | Of those, current |
 |---|---|---|---|---|---|
@@ -91,3 +91,16 @@ A colleague who builds on a late edit while both are cut off makes it part of th
 That is also so if the colleague's device only merged it, unattended. Two remedies were weighed and not built. Merging only under a later lease stops folders from converging while the hosts are out of reach.
 Marking a merge so that it lends its parents no support would be right, but changes how every peer, the archive and previews work out the current version.
 A host that has been dismissed is believed only in the case that W6 gives, though it is probably honest: it could sign any date.
+
+## The rules in full
+
+Vouches and verdicts are items, so peers agree, and a restart changes none of them. In a large space, receipts that only repeat others share one verdict, or get none if they are late beyond all drift.
+
+3. It is a host, and a **dated receipt** is older than most hosts' votes for the cut. The receipt must be by a host or a writer who still is one, or by a host that the others replaced, and had not heard from since the cut. That host must sign with a key from its memory, which they had before the cut.
+4. It is the only host, had the version before the cut, and has run since it first voted for that. A remover keeps a lone host's vote, and gives it back after a rollback.
+
+A peer that stores a version dates it by each host's clock, and gives the author a signed copy. After a cut, both show it to the hosts.
+So does a host that is leaving, which can sign no verdict itself.
+A date is compared with a vote by the same clock, so clocks need not agree. If it is clearly later, the version is late. If the two are too close, a clock was reset, votes are lost or the signer has been removed too, it is disputed. Before it disputes one, a host waits up to 5 s to hear from the other voters. A vote that comes later can still show it to be in time.
+A date allows for any steady drift up to the lease's 3%, and for delay that is all one way.
+If the peer had never compared its clock with a voter's, the two may have drifted since. The judging host allows for the drift that it has seen. If it has not compared both since before the vote, it adds a fifteenth of the time from the vote until it had.

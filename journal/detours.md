@@ -36,4 +36,26 @@ A member then needs a new link, which a notice could bring her. A removed device
 | Where the new hosts are | A newsroom leaves the directory to hide its server. This would give the address to every stolen laptop and everyone who was ever removed |
 | Only that the device was removed | The device would erase without handing over. It may have given the receipt that saved a colleague's write, and hold the last copy |
 
+A model that had not written this tried to refute it. A third kind of notice could make the device hide the space and erase nothing, which breaks neither promise. But a notice lasts only as long as its mailbox, and a device that stays away for longer hears just what it would if all the hosts were down. So the limit stands for that device, and hiding is not built.
+
 For a change that 0.5.0 made, no signature says who the new hosts are. Any community peer that has a link could claim to be one, and learn the device's address.
+
+## Who asks whom, in full
+
+Each answer is a list of **fingerprints**: an HMAC of the answering peer's key, keyed with an ID. Only someone who knows the ID can make or recognise one.
+
+| Who | Asks | For | Those who are asked learn |
+|---|---|---|---|
+| A member or a host that has reached no host for 5 to 10 s, or for 10 minutes none that is current | The twelve best-ranked peers that the space's policy allows | Each lost space, under a throwaway key | Its address, and how many spaces it seeks |
+| The same, in a space whose hosts were named by hand | Its home peers, and the hosts of its spaces. A dismissed host that is still needed asks ever more of the directory | The same | The same |
+| Either of those, through its home peer. Under a policy, only from its fifth try | Twelve peers at random, and twice as many each time after that | The space's later [rosters](../docs/reference/rules.md) | Its home peer, and how many spaces it seeks |
+| A device that has only a link, such as a recovered one or a returning source's | The twelve best-ranked for the owner that its person's list names, and twice as many each time after that | The same | The same |
+| A follower whom no host serves | Every community peer, under a throwaway key | The public documents whose IDs start with the same two bytes | Those two bytes, and its address |
+
+A question about a space has its fingerprint. It also has the device's certificate chain and signature, sealed with AES-GCM under a key that is derived from the space's ID. Only a host of the space can open that, and it answers only a device that the space knows or would enrol. A new device of a removed person is told only that they were removed.
+The asker calls only those whose answer has the right fingerprint. It asks again after ever longer pauses, of up to an hour, or for a follower a day.
+A reporter's everyday identity never asks the peers that may host her sources' spaces, nor an alias her newsroom's hosts. In a small network that can leave nobody to ask.
+A follower must have joined the publisher's network, since it needs the directory.
+
+A query for rosters does not say who asks, and only someone who has had the space's records can make or read one. The home peer carries it inside TLS, and every answer is padded to 4 KiB, so it does not learn who hosts the space.
+The asker checks the rosters' signatures, and calls only the hosts that the latest one names.

@@ -94,3 +94,15 @@ All the peers run in one process, on loopback.
 | 11 KB frames, one for each write, with sender and receiver sharing one core | 45,000 to 48,000 a second |
 | A handshake and a one-byte exchange, both ends | 1,312 bytes; 0.7 to 0.9 ms of CPU |
 | One end of an idle connection | 9 KB, or 47 KB once it has received a large frame |
+
+## Gossip and mailboxes, in full
+
+Signatures for expelling a member spread with the gossip, and two of them mark it as down for good. Two that [write a peer off](../docs/operators/providers.md) do so until it signs a new entry.
+A community peer tells its [health](../docs/operators/operating.md) to any other in the directory that asks: its version and totals, which name no space or person. A keeper's home peer asks for the keeper.
+
+The first 18 of a ranking are reordered so that no [provider](../docs/operators/providers.md) has over a third of the places, here and for home peers.
+
+The first three peers in a person's ranking are their **home peers**, and keep their mailbox. It holds their card, an encrypted list of their spaces, contacts, followed links and marks of what they have read, and **notices**: encrypted messages that tell of a grant.
+A peer that is draining ranks behind all others that are up, and offers each mailbox to the best six that stay. It may go once two have taken it, or all have answered and one has.
+A notice is kept for 30 days. So a device looks up the cards of those whom its person let in and who never came, at ever longer pauses of up to a day. If one has retired all the devices that the space knew, it admits the new ones and sends the notice again.
+A device looks up a card and hands in a notice under a throwaway key. The two share connections if they are about the same person.

@@ -41,7 +41,7 @@ After the heal, the median device was current in **62 s**, and 99 in 100 in **85
 | A partition heals | 395 / **7,356** | 7,887 / **never** | 300; 1,000 |
 
 Most of the writes that were never delivered were in the three largest spaces. After the heal, the median device was current in **48 s**, and 99 in 100 in **156 s** (target 20).
-**That run did not pass its checks.** Five failed, and the others gave no verdict. See the [known issues](../README.md#known-issues) and [the journal](delivery.md#the-whole-network).
+**That run did not pass its checks.** Five failed, and the others gave no verdict. See the [known issues](../docs/known-issues.md) and [the journal](delivery.md#the-whole-network).
 Packet loss, cubic, hosts of mixed speeds and twice the rate have not been measured.
 
 ### One edit to 30 readers

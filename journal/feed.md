@@ -56,3 +56,20 @@ A wave's backlog is slower too, since live writes no longer give way to it.
 - A reader whose primary and standby are both cut off takes 3 s to notice.
 - A relay that is full of live writes gives its readers' backlogs nothing. We saw that last 12 s.
 - Large writes and reads from the disk still cost an entry or a read for each reader.
+
+## The feed and the brake, in full
+
+A write with several blobs travels as **pieces**, with its signed item in the first. Hosts and relays pass each piece on as soon as they have checked it, through the gate. A host sends the last only once it has stored the whole write.
+
+- Small writes go whole and in order, however late they are. Keys go ahead of them.
+- A write over 80 KiB lets small ones pass. A carrier first sends its **listing**, which is the item without its blobs.
+- What a host has fetched after a partition enters the feed as listings, up to 1,024 in 5 s, so new writes that build on it need not wait. Readers pull the blobs.
+
+| A reader that is behind by | Then |
+|---|---|
+| 1 s | Gets the items that it has asked for ahead of the feed. Its backlog and missing blobs still come after |
+| 3 s | Says that it **trails**. Its host skips comparisons with it until it has caught up |
+| 16,384 entries, or 32 MiB at a relay | Loses its cursor, and pulls the rest |
+
+One brake holds writers back. A host applies it if a space's new writes would take over 1.25 s to leave. It also does if most of its readers trail, or wait at two or more carriers with such queues, and those readers belong to eight people or more.
+The host holds the heaviest writers first, and the others as they use up their share. A device that is held sends one small version every 2 s, and keeps the rest on its own disk. Once it is let go, it sends those at a rising rate.

@@ -61,3 +61,20 @@ and so does every reader who is asked. The newcomer's device checks the lists ag
   caught one being listed. A device now waits until it is in sync. A deleter whose link drops between the two is still not covered.
 - One inventory could serve all newcomers. But a later grant with history would then give it to an earlier one without. Earlier versions
   have an epoch of their own.
+
+## The list of keys, in full
+
+The granter then gives the newcomer a list of the keys of just those earlier versions that they may read. For a document that has moved away, the list says which document it became, so that a later admin can erase both.
+The list is in pages of 60 keys. A page of an earlier list that has nothing to hide is passed on by its own key, so a grant costs only what has changed since the last horizon.
+
+The newcomer's device compares the list with what it is due, and asks until the rest has come: a write that was made offline, say, or a version that an erasure has made current.
+Meanwhile `log` marks an earlier version that is due as `no key yet`, if it is among the document's last 256.
+Any reader that has the key and is in sync adds it. Readers first wait for the granter's own list, unless the granter has been removed.
+
+A device that deletes a document while it is offline says so ahead of its other writes, so that nobody lists the document if the link drops halfway.
+A device that hears of a horizon names its unsent edits in the same way, and holds its backlog until it has. Nobody then lists a version that one of them replaces.
+
+Hosts pass on no envelope from before a horizon once the grants from before it have ended.
+
+A writer's device can hear of a grant before it has the redaction that came first. So an edit is sealed for newcomers only if they are known to have one of its parents. Any other stays behind the horizon, and is listed once a device that is in sync finds it current.
+A grant without history also [needs word from the hosts](../docs/reporters/publishing.md).

@@ -117,3 +117,23 @@ Run `go test -run - -bench NAME ./internal/content/vault`, or `./internal/conten
 | `HugeFile` | 2 GiB written durably, with generating it, and read back | On four idle cores, 420 to 510 MB/s and 2.8 to 3.3 GB/s; 41 to 50 MB of heap |
 | `WriteAfterRevocation` | 30,000 readers: from the revocation until the next write is saved on a host in the same process | worst of 10: 144 ms |
 | `WriteAfterRevocation` | The same, until the host has every reader's envelope | worst of 10: 2.3 s |
+
+## Who makes and sends a key, and when
+
+Whoever revokes access makes the next epoch. In a scope with over 96 devices, another writer waits 250 ms for that before it makes its own.
+Once the epoch has come, that writer waits for its envelope: 250 ms, and 0.5 ms for each device. Each further epoch doubles that.
+Each device waits up to 500 ms longer, so that only one or two make a key if the first maker has gone. A device that is catching up, or whose peers are all slow, waits longer. None waits over 20 s.
+
+An epoch itself is sealed only to its maker and the owners. Every other reader gets an envelope, which goes ahead of the next write if there are at most 96.
+The granter makes a newcomer's envelopes. A device that lacks a key asks its primary host, which has one reader seal it again.
+While the maker's envelopes are still arriving, the host holds such questions. It passes them on once none has come for 400 ms, or at once if a write is waiting.
+
+An epoch is **in use** if a current version or a note is encrypted under it. In a scope with many epochs, the granter gives the newcomer all those in use, and names them in the latest one's envelope.
+A host sends the other epochs after its preview, the newest first. The newcomer can read and make documents meanwhile, and an edit of an existing one waits for them.
+A newcomer waits for all the epochs if over a quarter of them, or over 256, are in use, or if the scope has a horizon or over 4,096 documents.
+In a scope of up to 96 devices, an admin that makes every 32nd epoch names those in use too, in an envelope to itself, and gives them to every reader again. A device that returns after many removals then gets the same order.
+
+An epoch is also sealed to the owners' recovery keys. Someone who becomes an owner later is given the earlier epochs in a **bequest**, which is sealed to their devices and their recovery key.
+An owner's device writes one whenever it has a key that some owner's recovery key lacks.
+An owner who leaves first seals her keys to her successors, in envelopes that the hosts give only to owners. So a change that fails gives nothing away.
+In a space without hosts, a successor must be online and gets a bequest. It opens only with a signature that comes with the change itself.

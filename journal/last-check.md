@@ -29,3 +29,10 @@ These are the clashes in 2,000 merges of Newton's *Opticks* and of the GPL, from
 | No list | 2, 3 | 26, 36 | 364, 345 |
 
 So English clashes about a third more often. A name of up to four small letters is still missed at a new place, if it was only deleted or one word replaced it.
+
+## Interim texts
+
+If each of a document's concurrent versions has words that another took out, every device works out their join for itself until a writer's device has written it.
+`get`, exports, copies and search give that text. So do `ls`, synced folders and the editor on a device that may not write.
+On a writer's device `get` first waits up to 9 s for the join. If the device is not in sync, `get` makes the join, so that a later `put` builds on what was read.
+It has an ID of its own, which only `get --version` and a write's `base` take, and which `log` does not list. A member without history cannot work it out from a base that is closed to them.

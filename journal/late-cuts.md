@@ -86,3 +86,22 @@ So it calls only those that a notice named, or that a late record dismissed. It 
 
 Neither can be void or kept out. Others' work may cite them, and an honest peer may have relied on a horizon when it let someone in, so making that void could open old keys.
 I had thought them harmless. But a group with no name kept every new admin waiting for one, and a horizon with no inventory stopped late writes from being listed for newcomers. Both are now passed over while nothing rests on them.
+
+## Which records are late, in full
+
+A cut or a setting is **late** if its signer's right was ended by a cut that had not seen it. So is a rival succession, and a grant by a device that only a relayed retire ends.
+So is a record by the hosts that crosses a [withdrawal](../docs/reference/rules.md), and only the present hosts judge that one.
+Any other grant of that sort is dead by [the rules](../docs/reference/rules.md). The records cannot tell whether a late record came first, but the hosts can.
+
+A host never votes for a record that comes after its signer's removal. So whatever is signed after the removal was confirmed is void, whichever peer carries it in.
+A peer that has not heard of the removal acts on the record until it does, and meanwhile only refuses for a cut. Without hosts, one owner's device decides, and one that had the record first outweighs the others.
+
+A removal or a retirement is an exception where it may have been confirmed by peers other than the present hosts. It then stays in force until an admin reviews it.
+
+| Where | It is void all the same if |
+|---|---|
+| The space has no hosts | Every member's device had its signer's removal first. An owner's device asks them all when the signer brings the record |
+| It had not seen the space's first hosts | Every device of that time had voted that it knows of those hosts, and none had the record then |
+| A recovery key gave up the hosts | Most of those had voted against it |
+
+While it is undecided, no peer takes such a record from the removed signer itself, nor the work that cites it.

@@ -64,3 +64,13 @@ That was not built, since moving a space to the other connection stops its pushe
 ## Since then
 
 A device that reached none of the hosts it knew believed a new host that said the change was confirmed. [Signed votes](late-cuts.md) closed that.
+
+## First hosts and shorter leases, in full
+
+A device that has not heard that the space has hosts, or of a shorter lease, serves by the old terms. So each device that was there before tells a host when it has heard.
+Until all have, or the old lease has run out, the removal of anyone who was there before stays pending, and `revoke` names a device that it waits for.
+A shorter lease also waits for each host, and for a host or a member that was put out under the old lease and may not know it. Removing a device that is waited for gives it up: it may then still pass on what it has. So may a former host, if the old lease was `none`. A relay serves for 60 s at most under any lease.
+With one host, a retirement by someone who may not invite waits until an admin's device has it, since a restored host would not ask its maker.
+If two leases were set apart, the shorter holds, and the longer counts as an old one.
+
+A space whose lease is `none` judges like any other with hosts: its peers renew as usual, and only go on serving when they cannot.

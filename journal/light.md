@@ -57,3 +57,4 @@ And `join` waited for "in sync", which had come to mean all the blobs.
 
 One case is left. If a write was never saved, and its only host loses its disk before passing it on, a device that had it bare keeps a version that nobody
 can read. Edits on top of it stay unsaved, as on top of a version that is damaged everywhere.
+That device cannot tell this from an author who is only offline, and will send the content again. To drop the version would be to go back to an older text on a guess. To list only saved versions would not help, since a lone host can lose those too.

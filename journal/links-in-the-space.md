@@ -46,5 +46,7 @@ A link's author chooses its date and its copy. One who may no longer read the or
 
 ## What is left
 
-If no device that has both ends is online, nothing can act, since hosts cannot read. A clock that is set while its device is offline, or in a space without hosts, can still misdate a redaction.
-Two rival moves are still joined by their ends, since moves of earlier releases have no links.
+If no device that has both ends is online, nothing can act, since hosts cannot read. 
+A device that was rebooted offline has only its own clock, and so has any device in a space without hosts. A redaction from before a copy and one from after it, on a clock that was set back, then have the same bytes.
+So such a date is marked as unsure, and is never earlier than the device's last comparison with its hosts. A copy is then held for review, and not blanked. A publication is still withdrawn, since that is the only way to keep it from new readers, and publishing it again gives the same link.
+Within one boot, the boot clock carries the hosts' time on. Setting the clock back then changes nothing. A jump ahead counts as unsure, since a frozen machine shows the same.

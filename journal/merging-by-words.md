@@ -53,4 +53,49 @@ That is one English story and five kinds of edit. `TestSmallEditsInAnyScriptCome
 ## What it does not do
 
 While a question is open, a newcomer without history has no text of the story at all, and a guest gets no later one.
-An edit that its own device makes again, after an erasure or a move to fewer readers, never asks. Its passage is held out.
+An edit that its own device makes again, after an erasure or a move to fewer readers, holds out each passage that would ask.
+
+## The cases in full
+
+| The two sides | The result |
+|---|---|
+| Changed different words | Both changes. If they are inside sentences of one paragraph, that stretch is marked for a second look |
+| Added whole sentences or paragraphs at one place | Both, one after the other. What both added appears once |
+| One moved a paragraph or a sentence, and the other edited or deleted it | The edit at the new place, or the deletion |
+| Both moved one passage | It appears once, at one of the two places |
+| One changed the line ends, the wrapping or the final newline | That change, and the other's words |
+
+In Chinese, Japanese, Thai, Lao, Khmer and Burmese, each character counts as a word.
+A passage counts as moved if it occurs once, and still shares 70% of its words with what it was. Otherwise it was deleted, and another was typed.
+
+Two edits touch if no word, wall of a table's cell or end of a sentence lies between them, unless both only delete. An edit inside a passage that the other side deleted touches that deletion.
+A sentence that is added at a stop touches an edit which may have made that stop an abbreviation's, as when "him." becomes "Dr.".
+Changes to lines that repeat, as the fields of records do, clash if the other side changed what says whose lines they are.
+
+What one side did to a sentence stands or falls together, so a clash takes in its whole sentences. A stop that may be an abbreviation's, as in "Dr.", ends none.
+
+The editor offers each such passage as one choice. The two ends of a move are one choice too.
+If one side only deleted words, right beside words that the other replaced, the passage gets both changes, and both versions get a copy.
+If the wording that stays has a word which the other side deleted, rules 2 and 3 apply to it. If that word is written like a name, or rule 3 fails, it becomes `[...]`, and both versions get a copy.
+
+Texts do not merge at all if their encodings differ, or if the result would break their front matter. One then stays whole, as with other files. It has `[...]` where the other deleted a name, and asks about the other words which that took out.
+Nor do they merge if no device has the version that both were made from. The text that stays is then not changed, and asks about each word that the other lacks.
+Unless every member could read those words already, it is also kept from those who were let in without history.
+
+A word counts as taken out if a side no longer has it anywhere, or no longer has it between the same neighbours. That includes a word which it typed and deleted again.
+A single letter or a number of up to four digits counts only between its neighbours. In a script without spaces, one neighbour is enough.
+
+| Also | Asked about? |
+|---|---|
+| Another form of a name that is gone, such as Иванову for Иванов, Virtasen for Virtanen or 김민수를 for 김민수가 | Yes. Both must have a capital, or be in a script with none, and begin alike for about half their length. Müller and Mueller count as alike. A name of three letters may lose its e, as Лев does in Льва, and Seán may gain an h. That is a guess, so within one document it holds no passage out: the text is kept from whoever never had the name |
+| Any name that one side brought into the story, while the other took one out, such as Bob for Robert | Yes, as a guess too. Here a name has a capital inside a sentence. The one that went may also have opened a sentence which stays. This does not apply to German, to scripts without capitals or in a guest's copy |
+| A word in small letters whose spelling was mended by one letter, or by swapping two | No |
+| An article, preposition, conjunction or auxiliary verb of English, French, German, Russian or Spanish | No, unless it is written like a name |
+
+Every later version carries the question, and so does a document that is put in the place of a deleted one.
+Another document of the scope gets a question of its own if a save brings it such a word, in a run of three words that the story or its merge has too. That covers the editor, synced folders and `put`, but not commits of chunks.
+
+A mark for a second look is listed and answered in the same way. It holds nothing back, and goes once someone edits that stretch.
+If the merge that asked is erased while its question is open, its words are unknown, so the story stays held until a writer answers.
+
+A limit on history does not take the copy away, and the writers' inboxes list it until someone deletes it or answers. Its author's inbox says that it is theirs.

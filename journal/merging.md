@@ -93,3 +93,29 @@ a grant exactly when that one's earlier versions do. Leaving both documents list
 
 That hid saved work: one text replaced an unrelated one, and the folded document's history, comments, guests and public copy dropped from view.
 Now both are listed, unless they have the same bytes and one of them has nothing else.
+
+## The rules for files that are not prose, in full
+
+1. A move to another scope, and then a deletion. The others [wait for review](../docs/reference/documents.md).
+2. An edit that was written in touch with the other peers, on the version that was current.
+3. An edit that was written **apart**: offline, or on a version that was no longer current.
+
+An edit that has words which another took out gives way to one that has none, or that has no such name.
+Among equals it is the one with the longest history, and then the lowest ID. A commit of an application's own chunks never counts as apart.
+A version that was made from an erased one, unseen by the eraser, is never current. One that only renames a text which a concurrent one has edited or deleted is passed over, so a rename never brings words back.
+
+- No line or paragraph was changed by both, nor two lines that may be one wrapped paragraph.
+- No change is to a line that repeats, as a field of a record does, while the other side changed what says whose line it is.
+- The result has nothing that either side has cut, in any version that the other had not seen. That is any word which the cutter no longer has anywhere, or no longer has between the same neighbours. A short number counts only between its neighbours. So does a word of up to four small letters, unless several words took its place, as when "kim" becomes "a clerk".
+- The version that both were made from is still there. [A device that built on it](../docs/reference/documents.md) keeps it long enough to merge. If no device has it, the side that its eraser had seen or written keeps the name. Prose then asks the writers about each word that the other side lacks, and is kept from new readers until one answers.
+- Both have the same encoding and line ends. JSON, XML, YAML, TOML or CSV stays well formed.
+
+In a clash, the side with no word that the other cut keeps the name. If neither has any, the later save does. If both have, the side with no such word that has a capital does. Otherwise, or if the file has no words to compare, the one that was not written apart does.
+
+Edits to different paragraphs can still contradict each other. The web editor, synced folders and `POST /v1/settle` merge.
+A writer's device also merges whole files, as from `put`, within seconds. If they do not merge and neither has words that the other took out, they stay side by side, and `get` says so.
+In a guest's copy, texts that two admins passed on at once are never merged. An admin's device replaces them with the team's text.
+Commits of chunks always stay side by side, since an application has its own way to merge them. A version from an earlier release that does not say which it is counts as a whole file if it lies beside one.
+Versions that lie side by side are joined all the same once the version that they share is erased or thinned. The exception is when whoever removed it had seen both, and did not write the one that is not current.
+
+Deletions and erasures that release 0.5.0 or an earlier one made still give way to such work, which may have been in use ever since.

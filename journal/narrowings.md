@@ -1,6 +1,6 @@
 # Where the manual promises less than was first asked
 
-Each place was read as a bug, and kept only if no design could close it. Those that can be closed are among the [known issues](../README.md#known-issues) until they are.
+Each place was read as a bug, and kept only if no design could close it. Those that can be closed are among the [known issues](../docs/known-issues.md) until they are.
 
 ## No fix is possible
 
@@ -21,3 +21,14 @@ Each place was read as a bug, and kept only if no design could close it. Those t
 - A write that is only passing through a relay is excused from the check for missing records. It still needs a lease, so the 60 s hold.
 - The whole network has not been run on today's code.
 - Past 2,048 late records in one vote, a peer may leave the rest in force until a review. That refuses access, and grants none.
+
+## Why some promises end where they do
+
+- **A removed writer's edit** is shown by a cut-off host until its lease ends, since that cannot have heard of the removal. It is set aside afterwards, unless a colleague there has edited on top of it.
+  Their saved write must stay, and its bytes are the same whether they adopted that text or overlooked it.
+- **A late edit can pass for an early one** if its saver's clock began to run slow while cut off, the saver is out of reach when the hosts judge, and the author lies about the time to match.
+  It gains only what that clock lost. The hosts see the very receipt and claim of a write that was saved in time, which must stay.
+
+- **A removed member's group or [horizon](../docs/reference/documents.md) stays among the records,** since a colleague who had not heard may have relied on it. Such a group is not listed while it is empty. Such a horizon costs a new key, and hides nothing.
+- **A newcomer whose first copy is a stolen owner's device's** follows that until a real host or member is in reach. It looks just like the copy of an owner who has replaced the hosts.
+- **Peers that disagree about the records still pass on new writes,** if all that one lacks is a long run of grants. They [never pass a cut](../docs/reference/protocol.md) that way.

@@ -83,6 +83,8 @@ Most of what is left is devices that fail over to their standby and back, in eve
 
 ### A busy space without its hosts
 
+[A swarm](colleagues.md) has since replaced the tree that is described here.
+
 Every device called the same two colleagues. In hosts-down.json each copy takes 3 Mbit/s, so those two needed 360 Mbit/s and had 10.
 Devices now form a tree, in which each has as many children as its uplink can feed. A quiet space keeps the two hubs.
 
@@ -139,4 +141,4 @@ The old version was not run beside it, for want of time. Its earlier runs of wid
 **The wide space no longer collapses, and misses its aims. hosts-down.json still fails.** In each of its runs, 15 to 18 writes were never saved in time.
 With one such space alone, 104 devices online and the hosts down for 15 s, the median delivery was 1.1 s just after the kill, and p99 2.5 s. It was 7.4 s afterwards, which includes the hosts' return.
 
-The tail is not traced. These are guesses: large writes, which cross each hop whole and hold up the edits that build on them; the extra links that groups need; and the hosts' return, when devices leave the tree one by one.
+The tail was [traced later](colleagues.md). These were the guesses: large writes, which cross each hop whole and hold up the edits that build on them; the extra links that groups need; and the hosts' return, when devices leave the tree one by one.

@@ -113,3 +113,20 @@ A lease lived only in memory, so a restart or a laptop's sleep ended 72 hours of
 | A lone host resumes its own lease | It stores none, since that would be to trust its disk again |
 
 The price of the second is that a colleague whose lease began much earlier is cut off when theirs ends. A short lease is not stored: it would cost a write for each space every two seconds.
+
+## The rules in full
+
+Nothing on a disk shows that it was rolled back. So a host on Linux keeps a note in the machine's memory, in `/dev/shm`, of how far its store is durable and which spaces it has proven.
+If the process starts again within an hour, and the store still reaches that far, it has forgotten nothing, unless another process ran meanwhile that kept no note there.
+So it asks the other hosts which of its processes they met last, and when. It counts again once they and it are a majority, unless one has met such a process since the stop. A lone host asks an owner's device that has run since before the stop, or nobody if the stop took under 15 s.
+
+After any other start, a reboot or a sleep, it counts in no majority until it has the records of:
+
+1. a host or an owner whose lease began after that start; or
+2. half of the hosts, each proven already; or
+3. all the other hosts. If there are none, or most were restored from backups, or one was and none is proven, it needs every admin's device too, apart from the standby that a source's trustees hold. A lone host that was restored also needs those of everyone who may invite others.
+
+If no host ran on, it also listens for 3 s, in which hosts that have replaced it call. It is then a **witness**. Until then it saves writes, and `status` says [whom it waits for](../docs/operators/operating.md).
+
+A planned reboot is allowed for among three hosts. Say that A is stopped while C is away. A first gives up its proof, and leaves all that it has with B.
+B then helps nobody to a lease until A or C is back. Nothing can be confirmed meanwhile, so B's word alone proves A when it starts. A's note counts only once B has stopped waiting. If B is stopped cleanly too, it leaves word of that with the owners' devices in reach.

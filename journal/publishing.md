@@ -121,3 +121,14 @@ Most of a link's own hosts [overrule a withdrawal too](bugs/removed-admin-signs.
 
 Withdrawing all such copies at the upgrade would end live links. Instead a device that can follow the original says so in a note, and its mover counts without one. When no such device may write any more, an admin withdraws the copy.
 A departure can so take a story down unasked, which was first held against this. A copy that outlives an erasure is worse.
+
+## Serials, and what a follower takes
+
+That key signs each manifest with a serial number that only grows. The manifest has every blob's hash, so a follower need not trust the host.
+
+The low half of a serial is a time. The high half counts the withdrawals, and the times that another document has taken over the link.
+So a follower takes a withdrawal in place of any version that was written without knowing of it. An outsider can read that count.
+
+A follower takes the version that most of the hosts in its link offer, even in place of a later one that it had from fewer. If there is no such version, it takes a text from most of the hosts that offer one, or a withdrawal from any.
+A **provisional** version is signed under another context, so members read it and no outsider accepts it. Release 0.6.0 signed a new copy so while it was offline, and its device signs it again once it has caught up.
+That keeps its serial, so a colleague's update of it prevails.

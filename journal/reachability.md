@@ -34,3 +34,8 @@ A peer with several connected interfaces can still pick the wrong one. The check
 
 Longer dials would cure this too, but [a long dial sleeps through the end of a partition](real-links.md). So the look-up outlives its dial, and its answer serves the next.
 The standard dialer cannot be handed an answer, which is why `wire` races a name's addresses itself.
+
+## How often a peer checks
+
+A community peer checks that it can be dialled by asking up to three others to call it at its listed address. It does so about every minute, or every 5 s until a call gets through.
+It calls itself unreachable after two checks in a row in which all who tried failed.

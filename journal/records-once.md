@@ -81,3 +81,8 @@ An earlier build with the same wait made 7 on seed 1, so one key is usual and no
 | Announce heads in place of a few records too | Not built. Heads and their landmarks are larger than a cut, and with one host dead the cut would take a round trip more. So short runs still come twice |
 | Take runs from relays | Not built. The device must check each piece against an ID that its host has named, and hold the pieces that come early. It is the only way below 5 s |
 | Let a write cite older heads, and pass the grants | Not built. Gate rules 3 and 4 forbid it, since nobody knows what a record is before it has come |
+
+## The sizes at which records travel once
+
+[Two hosts](../docs/reference/protocol.md) send a device each new record, so one dead host delays no **cut**, which is a record that takes access away.
+A long run of records, over 64, travels only once: the hosts announce its heads, and the device fetches it from one at a time. For over 1,024, each device picks that host by a hash.

@@ -34,3 +34,17 @@ Redials of colleagues share a rate of their own: 32 at once, and then four a sec
 
 Each ran once. The cost is that a device which can spare a host may be back with it 4 s later than before.
 A rest of 6 s gave 9 dials a minute against 46. But it adds to the node's own backoff, which reaches 6 s in a long outage, and a device was seen to take 11.4 s.
+
+## When a device turns to another peer
+
+| When | The device |
+|---|---|
+| A receipt or an item is late | Turns to the standby |
+| A busy space falls silent, or a heartbeat is overdue | Tests its primary |
+| Its primary fails a test | Leaves it at once in the spaces that have had an item or a question in the last 10 s, and in the others after 4 s |
+| Its usual host has been back for 10 s | Returns to it. A crowd spreads that over 30 s |
+| No host is in reach | Syncs with other devices. It calls writers before readers, and first those that have announced an address |
+| The same, in a space of ten devices or more | Joins [a swarm](../docs/reference/protocol.md) |
+| Several hosts keep failing | Dials one a second, and each at least every 6 s. When one answers, it tries the rest at once |
+| A host keeps failing, and others serve all its spaces | Waits up to 4 s longer between dials of it |
+| Many colleagues keep failing | Dials 32 of them again at once, and then four a second |

@@ -46,3 +46,11 @@ connection's batch in flight: if the batch is now forbidden, it closes the conne
 Seed 4 at 40 ms failed `exact-holdings` once, because a newly placed host never adopted the large space
 ([scale.md](scale.md)), and `no-centre` once, because a partition was noticed too slowly
 ([small-messages.md](small-messages.md)). The simulation had neither a graph that large nor a device with that many connections.
+
+## Receipts and handing over, in full
+
+The other hosts send theirs unasked to the host that pushed the write, which tells the author once all have it.
+With each batch of receipts, the author gets one signed [date](../docs/reference/lease.md) for its versions. It keeps that until every host has them.
+
+A peer that loses access to a scope first hands over whatever others lack. It deletes its copy once the removal is confirmed and two other holders, or the only one, have everything. What only devices are known to have must also reach a host, if the space has any. A host also waits until most of the remaining hosts have it, with the keys and vouches. If one host remains and the devices in reach are light, that one is enough.
+A holder reads all of its own copy before it answers a host that leaves, and has that one repair it. So it does for a device, if the space has no second host.

@@ -58,3 +58,24 @@ A newcomer whose first copy was the thief's goes by the first roster that all it
 - Most of an earlier roster's hosts, if dishonest together, can mislead a peer that has been away since then. A recovered roster ends that.
 - The first hosts of a space that had none still end with a retirement that has not seen them. Nothing tells them from a thief's.
 - Changes from before a space's first roster are still confirmed by answers and votes. A removed device that was away while all its hosts were replaced under an earlier release is shown no votes, so it needs a recovered roster.
+
+## The messages that change hosts
+
+Hosts [replace each other](../docs/operators/hosts.md) with two messages. A host that finds a step due sends the other hosts a **motion**: the grant or revocation that it proposes, not yet in force.
+Each checks the step for itself, and if it agrees answers with an **approval**, which is its signature of that motion. A refusal is silence.
+Once most hosts have approved, the proposer puts their signatures into the record, which then spreads like any other. A host that has proposed or approved a motion refuses another host's for 5 s.
+
+The hosts meet such a request, or an owner's, with an **election** of the next [roster](../docs/reference/rules.md). It is single-decree Paxos, in which a host accepts a list by signing it.
+One host calls a round, collects promises from most, checks that they still hold, and proposes a list. A host signs only changes that its records ask for, and sends each step after all its records.
+From its promise until it has the roster, it gives no lease, confirms no cut, and proves no fellow that has restarted. A newcomer is proposed only once it answers.
+A host with a full disk takes part from memory, and has no proof after a restart. It calls a round only if it is the only host.
+If most hosts have new or restored stores, none starts an election until one of them is [proven](../docs/reference/lease.md).
+
+A former member may know none of the present hosts. So a host shows it its **lineage**: the rosters since the removal, and no other record. The former member checks their signatures, and then hands over to that host.
+
+## Rival rosters
+
+A thief, or former hosts, could sign a rival roster. A peer keeps to the one that it had first.
+But a host that signed its own while it was unproven or released may have forgotten the rival. It stops serving when it meets that, and `status` tells its operator what to do.
+A newcomer may have had the thief's first. It switches to the rosters under which it was let in as soon as it hears that the thief's device was retired. It also does if the thief's hosts call a retirement or a change of owners void.
+A change that its hosts did not sign, as before a space's first roster, waits until most of them have it. Meanwhile a lease needs a majority of the old hosts and of the new.

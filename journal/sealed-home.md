@@ -51,3 +51,9 @@ forger needed no key. `device.key` now records that sealing has finished, and af
 
 Sealing it in place was rejected. People were told to move that file to a drive. A sealed one would be moved just the same, and be
 useless on the day that the laptop and its passphrase are gone. So it stays readable, and the peer asks until it has left.
+
+## Sizes
+
+Small files are padded to 64 KiB. The aliases' file is there even if there is no alias. It starts at 32 MiB, doubles up to 256 MiB, and then grows by that much at a time, or by 8 MiB on a nearly full disk.
+
+The key is an age file under scrypt, and opening it takes 256 MiB of memory for a moment.

@@ -83,4 +83,31 @@ For 7714016 a second comparison soon after each connection would narrow the doub
 
 After those fixes, seeds 1 to 3,000 passed on two builds with different timing. Of about 1,000 fresh seeds on a third, 910250 failed, with hosts that retire.
 A host removed itself at the instant when its fellow's disk filled. A full host may sign the next roster, and is then counted like one whose disk was lost. The leaver took that roster as confirmation, and then lost its own disk, and the fellow crashed.
-So both holders of the record lost it, which the lease's assumptions rule out. But the leaver had called it confirmed while only one disk had it. That is open: the roster would have to say that a signer's records were not durable.
+So both holders of the record lost it, which the lease's assumptions rule out. But the leaver had called it confirmed while only one disk had it.
+
+A host now takes a roster for confirmation only with the record on its own disk, and one that has resigned waits for the word of a host that stays (`outlivesItsMaker`). A full host could instead refuse to sign. But both would have promised by then, so the space would stop until it had room.
+
+## A part that came after its version
+
+Of 200 fresh seeds, 7420150 with erasures failed: a dismissed host never finished its hand-over. A new host had placed a version without one of its parts, on the word of an erasure that could no longer come into force.
+The version was then in doubt. When the part came, nothing looked at that doubt again, so the host never gave a receipt. `partCame` now does.
+
+## A first host that decided alone
+
+Seeds 655, 856, 886 and 1018 failed with a removed signer. In 655, which was traced, the signer gave a removal a past without hosts, and one host that was cut off took it.
+Hosts that are appointed together make a term each, and the first term has one host. Its vote was "most hosts of a term", so the record could not be judged there, while other peers had found it void.
+A term now counts only if the signer's own removal had not seen it end (`Term.endedBefore`), which was already the rule for votes against. All four pass.
+
+## A device that was never told why it is out
+
+In 760025 a newcomer's grant rested on a late grant, which the hosts found void a second after it had joined. They then took it for a former member and sent it no votes. It took itself for a member, and so would not take their word.
+A device now believes a confirmed host that an undecided grant is void, if it would be no member without it (`footingAmong`). Votes still overrule that. Sending it votes would not help, since they name records that it may not have.
+A host first named such grants only in answer to a `Check`, so a device with nothing to ask about was not told. It now names them with the heads, and the answer to a `Check` no longer does.
+Naming them only with its own heads failed that seed: on a new connection those go out before it has heard what the device holds.
+Naming all that the device had been due as a member failed seed 991025: it told of a grant that never arrived. So a host goes only by the device's own heads. It asks for them anew when a connected member turns out to be none, and there is a void grant that its last heads lacked.
+Sixteen schedules in which a removed admin lets someone in passed without any of this. The removal ends that grant by itself, so the newcomer needs no word that it is void.
+
+## One dispute too many
+
+In 770038 with previews, a writer who had left and come back showed two of her own versions as disputed, and nobody else did. It is the fault in [bugs/slow-judges-leave-a-dispute.md](bugs/slow-judges-leave-a-dispute.md).
+The commits before and after that fix send the same frames until the later one has converged, so the fix did not merely move the timing.

@@ -140,3 +140,16 @@ Wrong guesses:
 - The first cutter chose the number of chunks from the text alone. Among 11,268 files of Go's source, a known file of 3 to 32 KiB then looked like 140 others, down from 439, and one of 32 to 256 KiB like 7, down from 73.
   The number and the padding now vary at random, which gives 265 and 47. The share that is alone is as it was, 0% and 2% against 0% and 4%.
 - A chunk was sought from the start of the text, so in a text that has a passage twice, an edited chunk was "found" in the other copy, and took its neighbours with it.
+
+## How chunks are made today
+
+Chunks are up to 32 KiB. FastCDC chooses the cuts from the content, so an edit changes only the chunks around it.
+A chunk is compressed with DEFLATE, padded, and encrypted with AES-256-GCM under a random key. A blob's ID is the SHA-256 of its ciphertext.
+
+A private text of 3 to 64 KiB is compressed with Brotli instead, and cut as finely as it can be while it still travels at under half its size. Imports, moves and the chunks that an edit replaces get DEFLATE, since Brotli is slow.
+The keys of its chunks come from one seed, by HKDF. A manifest has a seed only if the version has every chunk that the seed opens.
+
+The padding rounds each write's total size up by at most 64 bytes or 1/16, by the Padmé scheme. A private write of 256 KiB or more is rounded up by as much as a quarter.
+
+Besides the path and the keys, a manifest holds the file's date and permissions, and whether the document is deleted.
+If the version was typed in the web editor, it also holds the [Yjs](https://yjs.dev) update that led to it. The plain text is always the truth.

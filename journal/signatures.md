@@ -61,3 +61,30 @@ A restart also verified every stored retirement notice again, and no longer does
 Both caches belong to the process, with two consequences. Peers that the load tool runs in one process share them, which
 flatters its cost of connecting. And someone who can time a peer to some tens of microseconds can tell whether it has lately
 met a chain that they hold. The threat model leaves timing channels out.
+
+## Expanded keys again, on the standard library's arithmetic
+
+Checks had become 33% of a busy device's profile in `hot-fifty.json`, and 13% in `peak-sixth.json`. curve25519-voi still has had no change since 2023.
+`filippo.io/edwards25519` is kept up, and is the standard library's own code with its group operations exported. It has no expanded keys: `VarTimeMultiScalarMult` builds its tables at each call, and always doubles 256 times.
+So `base/sigcheck` keeps a table of sums for a key, and adds them with that library (the comb of Lim and Lee). It works out the same point as `crypto/ed25519`, and compares the same bytes.
+
+Three rounds in turn, on a busy Intel Xeon:
+
+| | µs, best to worst round | Of 19,968 edge cases, judged otherwise |
+|---|---|---|
+| `crypto/ed25519` | 113 to 126 | |
+| curve25519-voi, compatible, expanded key | 62 to 68 | 0 |
+| **`sigcheck`, expanded key** | 53 to 67 | 0 |
+| curve25519-voi, cofactored, batches of 64 | 48 to 57 | 1,912 |
+
+Batches would gain a tenth more, and would change verdicts on stored records. So they stay out.
+
+Expanding a key costs about one check and 10 KB. A key is expanded at its third good signature while it is among the last 128 met, and 128 are kept. One run of `go test -bench . ./internal/base/sigcheck`, with authors drawn evenly:
+
+| Authors | `crypto/ed25519`, µs | `sigcheck` |
+|---|---|---|
+| 3 | 119 | 57 |
+| 200, from a cold start | 118 | 118 |
+| 2,000 | 118 | 124 |
+
+So a host with thousands of equally busy authors gains nothing. Like the cache of chains, this one belongs to the process, and the load tool's devices share it.

@@ -65,3 +65,10 @@ We did not trace why. One suspect is that a lower relay still fetched its backlo
 - That a host can take its readers back as soon as it sees small writes. The first few say little, and all the readers moved twice.
 - That all devices of a space with relays should return slowly. A few then stayed on a second host, which cost every write a hop.
 - That more carriers are harmless in a flood. The other hosts got ahead of the relays, and their hints made readers fetch half as much again. A reader now waits until its primary could have said that it is behind.
+
+## The rules for carriers
+
+- **Choosing.** The host tells each carrier how many copies to expect. The carrier reports its load then, and whenever that changes much, until the host has had no use for carriers for 30 s. Busy hosts divide the relays between them, and take over the share of a host that is out of reach. A quiet space with many readers keeps carriers standing by.
+- **Staying.** A reader moves only if its carrier fails or is full, or if the host needs more carriers or none. It hears both carriers until a version has come from each. After three moves for a better shape, a host pauses for 2 s before the next. That pause doubles each time, up to 32 s.
+- **Checking.** Every 250 ms the primary sends the reader a **mark**, with the IDs of the new versions. The reader asks for one only if a later one has come, or the carrier has sent nothing for 400 ms. So a carrier that fails or lies costs only time.
+- **Replacing.** While writes flow, the host tests its carriers several times a second, and readers report a silent one. The host then serves those readers itself, a crowd with listings only, until it has given them another. A carrier that is only busy is kept, and one that was out of reach is used again once it answers.

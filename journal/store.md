@@ -114,3 +114,11 @@ The disk took about 13,000 syncs a second across 1,000 logs with a p99 under 4 m
     C  go test -run '^$' -bench 'Append|Read' ./internal/sync/store
     D  go test -run '^$' -bench Erase -benchtime 50x ./internal/sync/store
     E  go -C experiments run ./storesync -modes fdatasync -logs 1000 -every 1s -lazy 7000 -prompt 12000
+
+## The files of the log
+
+| File | Holds |
+|---|---|
+| `*.log` | A segment of the log, of up to about 32 MiB |
+| `*.idx` | The index of a full segment. It is safe to delete while the peer is stopped |
+| `control`, `anchor-*` | The format, how far the log is durable, and marks by which a restored copy is recognised |

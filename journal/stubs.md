@@ -40,3 +40,16 @@ There every member's device is the space's store, and its receipt makes a write 
 The signature covers her own envelope, so she cannot hold the one without the other. Either she has the epochs or saved work is lost. A new form of epoch could part the two, but not for any epoch that has been signed already.
 
 She had those keys before, and nobody can tell a device that deleted them from one that kept them.
+
+## Who gets a stub
+
+An envelope goes only to hosts and to its addressee, while a live grant opens keys that old. One that is addressed to the owners goes to those who own the space now.
+
+| Who | Gets a stub of |
+|---|---|
+| An admin without history | A public version from before their grant that is no longer a head, or has lost to another |
+| A reader with history | The versions of a public document that was withdrawn before their grant |
+| Someone who is let in again, in a space with hosts | An epoch that is sealed to them, and that their new grant does not open |
+
+Hosts and owners get none. Nothing signs a stub, so a device takes one only from a host or an admin, passes none on, and gives no receipt for what builds on one. It asks for the item once that is due.
+If a current public version keeps blobs of a withheld one, an admin's device copies them into a salvage.

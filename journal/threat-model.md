@@ -61,3 +61,10 @@
 | A future quantum computer | A hybrid handshake [breaks the budget of a reconnection](transport.md#key-exchange), and would leave hosts' ciphertext as it is. Using it for sources alone would mark their connections |
 
 One line is not a limit but a gap in testing: the confinement of the examining process has been run only on Linux. Where it fails to start, files count as unchecked.
+
+## Some cases in full
+
+- An alias sends its marks at random times, about ten minutes apart, whether or not it has new ones. Their size can show that some were added.
+- A [voucher](../docs/reference/members.md) tells a host that a space is a source's, and not whose. A home peer could refuse one member's orders for the first mint, so that they alone use the second. A host that works with it could then tell their vouchers.
+- A removed admin keeps the signing keys of the public documents that existed. That gains them nothing while most of the hosts in a follower's link are honest and answer. Otherwise one hostile host can give the follower a false withdrawal, and most of those that answer a false text. The follower is put right when the link's hosts are back, or by following a newer link.
+- An admin who lacks a public document's key can withdraw it unsigned, and publish it again only at a new link. A follower takes that from most of the hosts in its link, so those can make it drop its copy. If they have been replaced, it keeps a copy that is marked as stale.

@@ -53,3 +53,11 @@ An idle end costs 9 KB, but 47 KB once it has received a large frame, because `c
   before any public-key work.
 - With no protocol in common, TLS fails with a bare alert from an unproved server. Every version therefore offers one last ALPN
   name that means "we differ", and the error can say what to do.
+
+## Protocols and names
+
+Every connection is TCP with mutual TLS 1.3, and a peer's identity is its device key. One port serves three protocols, chosen by ALPN. `harborline-release` passes on [signed releases](../docs/operators/releases.md), between peers of any level.
+`harborline-sync` is [the sync protocol](../docs/reference/protocol.md). `harborline-mesh` carries the directory and mail. A dial of a person's device names none, and means sync. Peers whose [levels](../docs/reference/upgrades.md) are too far apart report that one of them must upgrade: `status` names those that it dialled, and counts the devices of its spaces that called.
+
+Each dial of a DNS name looks it up. If that takes over 250 ms or the nameserver fails, the dial uses the last answer, and the look-up goes on for the next dial.
+If the machine has no route to an IPv4 address, the dial looks up `ipv4only.arpa` to learn the network's NAT64 prefix, and goes through that.

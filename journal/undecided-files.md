@@ -35,3 +35,11 @@ A move to another scope leaves the rival behind. At first only a move to new rea
 
 Whoever got the file before the other side's work arrived keeps it: no peer knew of the removal then.
 Commits of chunks are their application's to merge, and a version that release 0.5.0 wrote cannot be told from one, so neither is ever undecided.
+
+## Which files are undecided, and what a conflict copy is
+
+In a clash of files that are not prose, the winner stays whole, and `get` tells of the clash. It is undecided if it may have what the other took out: a text such as a table if it has such words, and any other file always.
+
+A conflict copy has no content of its own. Its manifest names the version that lost, and a reader needs that version's key.
+So it is not listed for someone who may not read that version, while that is set aside, or once it has been declined, erased, or has passed the space's limit on history. That limit spares [a passage that was held out](../docs/reference/merging.md).
+Editing a copy, moving it to another scope or giving it an ordinary name makes it a document of its own. So are the copies that earlier releases made, and the copy of an edit that follows a move.

@@ -6,10 +6,10 @@ At the peak, three of a host's four messages carry no document. `go test ./sim -
 It has 30 spaces of 10 or 11 people, each on five of 20 hosts, and 40 writes a second, of which a few spaces get most. Every write must reach every member and every host.
 Bytes include what framing and TLS add. Nothing here was timed on real TCP, so the gain in CPU is not known.
 
-## What gained, and is not in the product yet
+## What gained
 
-Both changes are in `experiments/upkeep/spare-hosts-and-unasked-receipts.patch`. They were measured, and passed 100 fault schedules, before relays formed a tree.
-With the tree they fail `TestABacklogThatManyReadersShareGoesByTheirRelays`, `TestReadersAreNotSpreadFromAnUplinkThatIsSeenToBeFast` and `TestAHostThatFallsBehindKeepsItsCarriers`. That has not been traced.
+Both changes are in `experiments/upkeep/spare-hosts-and-unasked-receipts.patch`. They were measured before relays formed a tree, and with the tree they failed three tests.
+[Heartbeats](heartbeats.md) later brought in the unasked receipts, and another form of the spare host.
 
 The hosts' sums for each write, with seeds 1, 2 and 3. Each row adds one change to the row above. p99 delivered is 50 ms in all nine runs.
 

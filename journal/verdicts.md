@@ -56,3 +56,9 @@ The order cannot be known, so such a write is now disputed. The check had though
 - A write that only a replaced host had saved is disputed, unless [its run key](run-keys.md) speaks for it.
 - A removed person with a changed program can have each document disputed [once](bugs/removed-writer-locks-a-document-again.md). Nothing tells that from an honest claim.
 - If a write's saver loses its disk, and its author loses the receipt in a crash, nobody knows that it was saved. The author disputes it if her disk shows that it may have been sent (seed 1563). [It always does](bugs/wrong-verdicts.md) by the time that she is told it is saved.
+
+## Work that builds on a judged version
+
+A device goes on showing what it showed until it has caught up with a host. New terms that still let a person write are no cut. An automatic merge counts only while all its parents do.
+
+A version on which others have built is judged too, except in the public scope. If their devices had heard of the cut, their versions name its author in a **reservation**. One that cites the cut and has none approves it. It counts until it is found late or disputed, and their versions are then set aside with it. If the remover's device lacked it and no verdict comes within 20 s, that device disputes it. So does a device that had shown it. Such a dispute ends if the hosts later find the version late.

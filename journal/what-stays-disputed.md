@@ -25,10 +25,12 @@ A signature can prove that it was made after something, by citing it. It cannot 
 | Believe a replaced host's process for later removals | A former host keeps for good a power that the threat model ends at its replacement |
 | Without hosts, go by wall clocks | One wrong clock makes a late edit count |
 
-An earlier meeting helps if the saver's machine ran on from it until the write. [Stopwatches](stopwatches.md) has the method.
+An earlier meeting helps if the saver's machine ran on from it until the write. So does a chain of meetings through other writers, and these rows are for histories that have none. [Stopwatches](stopwatches.md) has the method.
 
 ## A second opinion
 
 A model tester tried to refute this by reading. The first three rows stood. The next two hold only for a reboot, since the boot's ID and its clock outlast a process. The last holds only for devices that have never met, since counting from their last meeting could order the write and the removal. So those three were bugs. They have been fixed, and the rows without hosts above are what is left. Nobody has yet tried to refute those.
 
-A model that had not written the arguments about reboots and the fifteenth refuted both as worded: a chain of meetings through a third writer who stays could order the write and the removal. So they are a known issue, and no limit. It could not refute the one about work that no remaining writer had.
+A model that had not written the arguments about reboots and the fifteenth refuted both as worded: a chain of meetings through a third writer who stays could order the write and the removal. It could not refute the one about work that no remaining writer had.
+
+Chains are now used. In a space of three writers there is no go-between, so the two histories of each row stand there whatever the design. In a larger one a chain is missed only if it has over three go-betweens, rests on a meeting that was thinned out, or on a device that never meets the remover again.

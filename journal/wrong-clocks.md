@@ -37,3 +37,11 @@ So a host whose own clock says that the date has come, and that hears neither ag
 
 A lone host with a slow clock would never act, so the word of an owner's device and one more also does. Two mere members' does not, or they could end a colleague's access.
 Any one member's word only stops the host sending to those whose time would be up, until another member denies it. See [the bug](bugs/R10-slow-lone-host.md).
+
+## The rules in full
+
+- **Old versions.** Hosts tell devices the time, and where there are none devices tell each other. A device notes by when it held each version, by the later of its own clock and its hosts' median.
+  It counts the version's age up to the earlier of the two. The date that the author signed counts only for thinning typing, and then for two minutes at most.
+- **End dates.** Members tell hosts which of the space's end dates have come. They tell the time only to a host whose clock is behind, and never under an alias. A host revokes a grant once its own clock and another member say so, unless more hosts deny it than agree. A device or a relay revokes nothing, but sends no content to someone whose date has come by its own clock.
+  An owner's device and one more can stand in for its own clock. If its clock says so and nobody agrees, it serves the space only while a host, or a member who does not rely on that grant, denies it.
+- **Invitations** are closed for good only when a host's clock agrees. **Notices** do not expire because of the time that a peer was off.

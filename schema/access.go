@@ -76,6 +76,8 @@ type Grant struct {
 	Until time.Time `json:"until,omitzero"`
 	// RenewedBy is a later grant that gives the audience more. While that is live, this one has its end date.
 	RenewedBy string `json:"renewed_by,omitempty"`
+	// Team is set if the person has it as one of that team. [Names] has the team's name.
+	Team string `json:"team,omitempty"`
 	// Via is the grant that it narrows; empty if an owner issued it.
 	Via  string `json:"via"`
 	Live bool   `json:"live"`

@@ -23,6 +23,8 @@ type Comment struct {
 	Written time.Time `json:"written"`
 	Text    string    `json:"text"`
 	State   State     `json:"state"`
+	// RedactedBy names who has taken words out of it. The rest is then the author's only by that person's word.
+	RedactedBy string `json:"redacted_by,omitempty"`
 }
 
 // Thread is a comment with its replies.

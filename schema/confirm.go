@@ -17,6 +17,8 @@ type Confirmation struct {
 	Hosts int `json:"hosts"`
 	// HeldBy are the other peers that have it.
 	HeldBy []Holder `json:"held_by"`
+	// LeaseDays is set if the space's lease lasts a day or more. A peer that is disconnected can go on as before for that many days, rounded up.
+	LeaseDays int `json:"lease_days,omitempty"`
 }
 
 // Holder is a peer that has a change.

@@ -139,6 +139,8 @@ type Version struct {
 	Damaged bool `json:"damaged,omitempty"`
 	// AfterGap marks a version whose own parent has been erased or thinned, so that Parents are the nearest ancestors left.
 	AfterGap bool `json:"after_gap,omitempty"`
+	// Was has the first IDs of the saves that it stands for, which were made again before they were sent. Only their own device knows those.
+	Was []string `json:"was,omitempty"`
 }
 
 // Action is how a version came about, unless by an edit, a rename or a deletion.

@@ -24,6 +24,7 @@ const (
 	CodeFull           Code = "full"             // the disk or a quota is full
 	CodeUnavailable    Code = "unavailable"      // the peers needed are out of reach
 	CodeTimeout        Code = "timeout"          // done here, but the state waited for was not reached
+	CodeUpgrade        Code = "upgrade"          // it takes a later release of the program
 	CodeNotRunning     Code = "not_running"      // no peer answers in the home
 	CodeInternal       Code = "internal"         // anything else
 )
@@ -36,7 +37,7 @@ type Error struct {
 	Hint string `json:"hint,omitempty"`
 	// Candidates are the IDs that an ambiguous name fits.
 	Candidates []string `json:"candidates,omitempty"`
-	// Current is the document that a conflicting write ran into.
+	// Current is the document that a conflicting write ran into, or the version that stands for a save which was made again.
 	Current *Document `json:"current,omitempty"`
 	// Revocation is what an incomplete revocation did, and what it left.
 	Revocation *Revocation `json:"revocation,omitempty"`

@@ -51,6 +51,8 @@ type Invitation struct {
 	Paused bool `json:"paused,omitempty"`
 	// Received marks one that this device accepted.
 	Received bool `json:"received,omitempty"`
+	// Member marks one to the list of members, which has no space.
+	Member bool `json:"member,omitempty"`
 	// Source marks one between a reporter and an outside source.
 	Source bool   `json:"source,omitempty"`
 	Space  string `json:"space"`

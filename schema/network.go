@@ -7,6 +7,16 @@ type Network struct {
 	Peers       []NetworkPeer `json:"peers"`
 	// Providers comes with the peers' health. The one whose loss would pause most spaces is first.
 	Providers []Provider `json:"providers,omitempty"`
+	// Releases comes with their health too, the latest first.
+	Releases []ReleaseCount `json:"releases,omitempty"`
+}
+
+// ReleaseCount says how many community peers that are up, and how many devices that are online, run one version.
+type ReleaseCount struct {
+	// Version is empty for those that did not say.
+	Version string `json:"version"`
+	Peers   int    `json:"peers"`
+	Devices int    `json:"devices"`
 }
 
 // Provider says what the loss of all one provider's community peers would do. It counts only spaces with a host that has answered.
@@ -26,6 +36,12 @@ type NetworkPeer struct {
 	State   NetworkPeerState `json:"state"`
 	// Provider is the one that its operator has named, or else its address's network. It is empty if neither is known.
 	Provider string `json:"provider,omitempty"`
+	// Name and Contact are what its operator says of themselves.
+	Name    string `json:"name,omitempty"`
+	Contact string `json:"contact,omitempty"`
+	// Free is its room in bytes, to within a fifth. A device is told it only with Health. Full is set if it takes no more spaces.
+	Free int64 `json:"free,omitempty"`
+	Full bool  `json:"full,omitempty"`
 	// Against counts the members that have signed for expelling it.
 	Against int `json:"against,omitempty"`
 	// GivenUpBy counts those that have signed that it is gone for good, with its provider.
@@ -50,6 +66,8 @@ type PeerHealth struct {
 	Released        int `json:"released"`
 	// Full counts those for which it has no room.
 	Full int `json:"full"`
+	// Parked counts those for which its release is too old.
+	Parked int `json:"parked"`
 	// HandingOver counts the spaces that have dismissed it and still need it.
 	HandingOver int `json:"handing_over"`
 	// UplinkUse is the share of its uplink in use, or zero if that has never been found full.
@@ -94,4 +112,37 @@ type WriteOffRequest struct {
 type ExpelRequest struct {
 	// Peer is its card, its address, or the start of its ID.
 	Peer string `json:"peer"`
+}
+
+// Hosted is what a community peer stores for others.
+type Hosted struct {
+	// Spaces come largest first.
+	Spaces []HostedSpace `json:"spaces"`
+	// Dropped has the IDs of the spaces and the public pages that its operator has dropped.
+	Dropped []string `json:"dropped"`
+}
+
+// HostedSpace is one of those spaces. A host knows no names.
+type HostedSpace struct {
+	Space  string   `json:"space"`
+	Bytes  int64    `json:"bytes"`
+	Owners []string `json:"owners"`
+	// Dropped is set on one that is still here only until it has been handed over.
+	Dropped bool `json:"dropped"`
+}
+
+// DropRequest has a community peer stop hosting a space, or serving one public page.
+type DropRequest struct {
+	// What is a hosted space's ID, which may be cut to its first 8 digits, or a page's ID or link.
+	What string `json:"what"`
+	// Undo serves the page again, or lets the space come back.
+	Undo bool `json:"undo,omitempty"`
+	Waiting
+}
+
+// Dropped says what was dropped, or taken back.
+type Dropped struct {
+	ID string `json:"id"`
+	// Space is set if it is a space that is hosted here.
+	Space bool `json:"space"`
 }

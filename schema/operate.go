@@ -19,6 +19,11 @@ const (
 
 // Status describes a running peer.
 type Status struct {
+	// Version is that of the running program, and Outdated has the reasons why it must be upgraded, if it must.
+	Version  string   `json:"version"`
+	Outdated []string `json:"outdated,omitempty"`
+	// Available is a later release that the user could install.
+	Available     string        `json:"available,omitempty"`
 	Ready         bool          `json:"ready"`
 	BytesSent     uint64        `json:"bytes_sent"`
 	BytesReceived uint64        `json:"bytes_received"`
@@ -66,6 +71,8 @@ type SpaceStatus struct {
 	Peers []PeerStatus `json:"peers"`
 	// Reason says why it is not in sync.
 	Reason string `json:"reason,omitempty"`
+	// Obstacle is set on a member's device while its changes do not travel through the hosts, if the cause is known.
+	Obstacle Obstacle `json:"obstacle,omitempty"`
 	// LastSync is when it was last in sync.
 	LastSync time.Time `json:"last_sync,omitzero"`
 	// LeaseSeconds is how long a peer goes on serving without word from most of the hosts. Zero is for ever.
@@ -87,6 +94,8 @@ type SpaceStatus struct {
 	BytesToCome int64 `json:"bytes_to_come,omitempty"`
 	// Heads identify the set of authority records.
 	Heads []string `json:"heads"`
+	// Parked is set if the space has started rules that this release does not know. Requests about it fail with [CodeUpgrade].
+	Parked bool `json:"parked,omitempty"`
 	// Removed is set once this device has lost all access.
 	Removed bool `json:"removed,omitempty"`
 	// PersonRemoved is set if its person has too, and it was not just the device that was retired or kept off.
@@ -171,8 +180,13 @@ type Settings struct {
 
 // Policy is an operator's choice of whom to host for, and how much.
 type Policy struct {
-	// Restricted hosts only the spaces with an owner in HostFor. Otherwise anyone's.
+	// Restricted hosts only the spaces with an owner in HostFor. Otherwise it hosts for the network's list of members, or without one for anyone.
 	Restricted bool `json:"restricted"`
+	// ForAnyone hosts for those too who are not on that list.
+	ForAnyone bool `json:"for_anyone,omitempty"`
+	// Name and Contact say in the directory who runs the peer, and how to reach them.
+	Name    string `json:"name,omitempty"`
+	Contact string `json:"contact,omitempty"`
 	// Draining turns away new spaces, and asks the other hosts of each to replace this one.
 	Draining bool `json:"draining,omitempty"`
 	// Provider names whom the machine is rented from, so that no space depends on one. The default is its address's network.

@@ -29,7 +29,9 @@ type PublishRequest struct {
 // Publication is a public document, as its space sees it.
 type Publication struct {
 	// Link is what anyone can follow. It names the document and the space's hosts.
-	Link     string `json:"link,omitempty"`
+	Link string `json:"link,omitempty"`
+	// Address is where any browser gets it, on the cooperative's gateway. It is empty if the keepers have named none.
+	Address  string `json:"address"`
 	Resource string `json:"resource,omitempty"`
 	Version  string `json:"version,omitempty"`
 	// Scope is the space's public scope, and Path the public name. Path and Size are not known to a member who is not shown the space's publications.

@@ -90,9 +90,11 @@ type JoinRequest struct {
 type Joined struct {
 	// Waiting marks an accepted invitation that completes when the inviter's
 	// device is next online. Until then the space is unknown.
-	Waiting bool   `json:"waiting,omitempty"`
-	Space   string `json:"space"`
-	Name    string `json:"name,omitempty"`
+	Waiting bool `json:"waiting,omitempty"`
+	// Cooperative is the name of the list of members, for an invitation to that. It has no space.
+	Cooperative string `json:"cooperative,omitempty"`
+	Space       string `json:"space"`
+	Name        string `json:"name,omitempty"`
 }
 
 // CancelJoinRequest picks a space that has not arrived.

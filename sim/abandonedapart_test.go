@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestKnownIssueAbandonedHostsOutOfReachOfTheNewOnesServeARemovedReader(t *testing.T) {
+func TestLimitAbandonedHostsOutOfReachOfTheNewOnesServeARemovedReader(t *testing.T) {
 	w, n := newBureau(t, 3)
 	n.abandonHosts()
 	returning := append([]*peer{n.ada, n.ben}, n.hosts...)
@@ -14,6 +14,6 @@ func TestKnownIssueAbandonedHostsOutOfReachOfTheNewOnesServeARemovedReader(t *te
 		p.start()
 	}
 	if w.run(pastLease); !w.until(time.Minute, n.write(n.ben, n.root, "secret").reaches(n.ada)) {
-		t.Error("she gets nothing, so this is no known issue any more")
+		t.Error("she gets nothing, so this is no limit any more")
 	}
 }

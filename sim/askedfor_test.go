@@ -11,10 +11,11 @@ import (
 )
 
 // The readers lose their relays, and each asks a slow host for the writes that it misses, one at a time.
-// The host needs ten seconds to send all those copies, but no time to list them.
+// The host needs ten seconds to send all those copies, but no time to list them. The readers cannot reach each other, so only the host can answer.
 func TestAHostWithAFullUplinkListsAMissedWriteAtOnce(t *testing.T) {
 	slow.Test(t)
 	w, s := tellStory(newWorld(t, 1), 1, 20, 4)
+	w.net.apart = func(a, b *peer) bool { return !a.community && !b.community }
 	host := s.hosts[0]
 	host.restartWith(mbit(2.8))
 	host.uplink.rate = mbit(3)

@@ -11,8 +11,8 @@ import (
 type disclosure struct {
 	// content is set if it carries items or tells of them, which needs a lease.
 	content bool
-	// set is the one that it tells of without carrying its items.
-	set *protocol.Set
+	// sets are those that it tells of without carrying their items.
+	sets []protocol.Set
 	// heads are the records that it announces.
 	heads []authority.RecordID
 }
@@ -20,20 +20,28 @@ type disclosure struct {
 // disclosureOf lists every message, and fails on any other, so that a new one cannot pass unchecked.
 func (w *world) disclosureOf(m protocol.Message) disclosure {
 	about := func(scope authority.ScopeID) disclosure {
-		return disclosure{content: true, set: &protocol.Set{Scope: scope}}
+		return disclosure{content: true, sets: []protocol.Set{{Scope: scope}}}
 	}
 	switch m := m.(type) {
 	case *protocol.Item, *protocol.Envelopes, *protocol.Piece, *protocol.Blob, *protocol.Same:
 		return disclosure{content: true}
 	case *protocol.Compare:
-		return disclosure{content: true, set: &m.Set}
+		return disclosure{content: true, sets: []protocol.Set{m.Set}}
 	case *protocol.Compared:
-		return disclosure{content: true, set: &m.Set}
+		return disclosure{content: true, sets: []protocol.Set{m.Set}}
+	case *protocol.Progress:
+		told := disclosure{content: len(m.Notes) > 0}
+		for _, note := range m.Notes {
+			told.sets = append(told.sets, note.Set)
+		}
+		return told
 	case *protocol.Coming:
 		return about(m.Scope)
 	case *protocol.Skip:
 		return about(m.Scope)
 	case *protocol.Hint:
+		return about(m.Scope)
+	case *protocol.Reached:
 		return about(m.Scope)
 	case *protocol.Preview:
 		return about(m.Scope)
@@ -46,7 +54,7 @@ func (w *world) disclosureOf(m protocol.Message) disclosure {
 	case *protocol.Heads:
 		return disclosure{heads: slices.Concat(m.Heads, m.Landmarks, m.BeforeGrants)}
 	case // These keep up a connection or a channel,
-		*protocol.Hello, *protocol.Welcome, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Open, *protocol.Update, *protocol.SetMode, *protocol.Close,
+		*protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Open, *protocol.Update, *protocol.SetMode, *protocol.Close,
 		*protocol.Renew, *protocol.Renewed, *protocol.RunKey, *protocol.Met, *protocol.Clock, *protocol.FeedFrom, *protocol.Carry, *protocol.Load,
 		// ask, or answer about items that the receiver has named,
 		*protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Fetch, *protocol.Forward,
@@ -72,10 +80,12 @@ func (p *peer) checkScope(to *peer, m protocol.Message) {
 			}
 		}
 	}
-	set := told.set
-	if set == nil {
-		return
+	for _, set := range told.sets {
+		p.checkSet(to, m, set)
 	}
+}
+
+func (p *peer) checkSet(to *peer, m protocol.Message, set protocol.Set) {
 	for _, g := range p.graphs {
 		if p.handsOverTo(to, g) || g.HasScope(set.Scope) && g.Membership(to.id) == authority.Member && mayHold(g, to.id, set.Scope) &&
 			(!set.Envelopes || g.IsHost(to.id)) {

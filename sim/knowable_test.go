@@ -126,10 +126,12 @@ func (p *peer) noteHistory(a replicate.Audit) {
 	case a.Kind == replicate.AuditRecord && a.Record.IsCut() && !p.everHeld[a.Record.ID()]:
 		p.past.renewedBefore[a.Record.ID()] = maps.Clone(p.compared)
 	case a.Kind == replicate.AuditItem && a.Item != nil && a.Item.Kind == item.Verdict && a.Item.Author == p.id && g.IsHost(p.id):
-		finding, _ := item.ParseFinding(a.Item.Sealed) // It has just been signed.
+		findings, _ := item.ParseFindings(a.Item.Sealed) // It has just been signed.
 		for _, version := range a.Item.Needs {
-			word := testimony{finding.Holder, version}
-			p.past.heardSince[word] = earliest(p.past.heardSince[word], p.watchedSince(g))
+			for _, finding := range findings {
+				word := testimony{finding.Holder, version}
+				p.past.heardSince[word] = earliest(p.past.heardSince[word], p.watchedSince(g))
+			}
 		}
 	case a.Kind == replicate.AuditItem:
 		compared := maps.Clone(p.compared)

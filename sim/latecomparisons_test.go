@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -48,10 +49,45 @@ func TestHostsThatAreOnlyLateStartNoComparison(t *testing.T) {
 			for range 5 {
 				spell(w, n.hosts)
 			}
-			if compares > 15 { // The busy space has a routine one between each two hosts every 20 to 40 s.
+			if compares > 10 {
 				t.Errorf("the hosts sent each other %d comparisons in a minute", compares)
 			}
 			n.converge(time.Minute)
 		})
+	}
+}
+
+// One space is written to, and nine are quiet. The hosts freeze in turn, each for long enough to fail a test.
+func TestADeviceLeavesALatePrimaryOnlyInTheSpacesThatAreInUse(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	var quiet []*space
+	for range 9 {
+		s := w.space(n.owner, n.hosts...)
+		s.staff(n.ada, n.ben, n.cam)
+		s.save(n.ada, s.root, "first")
+		quiet = append(quiet, s)
+	}
+	w.run(time.Minute)
+	compares := 0
+	w.onSend = func(_, _ *peer, m protocol.Message) {
+		if c, is := m.(*protocol.Compare); is && slices.ContainsFunc(quiet, func(s *space) bool { return s.root == c.Set.Scope }) {
+			compares++
+		}
+	}
+	for i := range 6 {
+		n.hosts[i%3].pause(2500 * time.Millisecond)
+		w.within(2*time.Second, "a write is saved and delivered", n.write(n.ada, n.root, "story").savedAndReaches(n.ben, n.cam))
+		w.run(15 * time.Second)
+	}
+	if compares > 0 {
+		t.Errorf("the quiet spaces were compared %d times", compares)
+	}
+	for _, s := range quiet {
+		for _, host := range n.hosts[:2] {
+			host.pause(3 * time.Second)
+		}
+		w.run(2 * time.Second)
+		w.within(2*time.Second, "a quiet space's write is saved and delivered", s.write(n.ada, s.root, "second").savedAndReaches(n.ben, n.cam))
+		w.run(15 * time.Second)
 	}
 }

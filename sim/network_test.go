@@ -55,11 +55,20 @@ type end struct {
 	deaf bool
 	// narrow is set on an end that writes only when the test pumps it.
 	narrow bool
+	// acknowledgedAt is when this end learns that the last packet has arrived, and stuck is set once a frame has been withheld.
+	acknowledgedAt time.Time
+	stuck          bool
 }
 
 func (e *end) Peer() identity.DeviceID  { return e.other.owner.id }
 func (e *end) Received() uint64         { return e.received }
 func (*end) ReadFrame() ([]byte, error) { return nil, io.EOF }
+
+// Delivered is true only once an acknowledgement could have come back. TCP delays one for 40 ms.
+func (e *end) Delivered() bool {
+	w := e.owner.w
+	return len(e.outbound) == 0 && !e.stuck && !w.now.Before(e.acknowledgedAt) && !w.net.cut[[2]*peer{e.other.owner, e.owner}]
+}
 
 func (e *end) WriteFrames([][][]byte) error { return errors.ErrUnsupported }
 
@@ -79,6 +88,7 @@ func (e *end) WriteParts(parts []wire.Part) error {
 		}
 		switch {
 		case withheld:
+			e.stuck = true
 			continue
 		case part.From == 0:
 			e.owner.sent(e.other.owner, frame)
@@ -151,7 +161,7 @@ func (e *end) deliver(frames int) {
 	}
 	for ; frames > 0 && len(e.outbound) > 0; frames-- {
 		p := e.outbound[0]
-		e.outbound = e.outbound[1:]
+		e.outbound, e.acknowledgedAt = e.outbound[1:], w.now.Add(w.net.delay+40*time.Millisecond)
 		switch {
 		case to.link == nil && p.size > 0: // Its machine has crashed, and answers with a reset.
 			to.transmit(nil)

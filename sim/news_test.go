@@ -64,3 +64,8 @@ func TestAWriteStaysLocalWhileItsRemovedAuthorHandsItOver(t *testing.T) {
 func TestARemovedDeviceIsToldThatARecordOnItsWayIsVoid(t *testing.T) {
 	runSchedule(t, 1200850, "with a removed signer", func(t *testing.T) { playLate(t, 1200850) })
 }
+
+// In this schedule a grant reaches a host while a device is a member, and is found void after its removal. The device never gets it.
+func TestARemovedDeviceIsToldOfNoVoidGrantThatItNeverHad(t *testing.T) {
+	runSchedule(t, 991025, "with a removed signer", func(t *testing.T) { playLate(t, 991025) })
+}

@@ -125,11 +125,11 @@ func TestANewKeyPassesItsMakersBacklog(t *testing.T) {
 	w, n, staff := wideNewsroom(t)
 	n.owner.uplink.rate = mbit(10)
 	n.importPhotos(n.owner, 40)
+	envelopes := func(p *peer) int { return len(p.node.Reader.Items(n.id, n.root, item.Envelope)) }
+	older := envelopes(n.hosts[0]) - envelopes(n.owner) // The owner no longer keeps those.
 	w.must(n.remove(n.owner, n.cam, n.root))
 	epochs := n.owner.node.Reader.Items(n.id, n.root, item.Epoch)
-	w.within(time.Second, "a host has every envelope", func() bool {
-		return len(n.hosts[0].node.Reader.Items(n.id, n.root, item.Envelope)) >= len(n.owner.node.Reader.Items(n.id, n.root, item.Envelope))
-	})
+	w.within(time.Second, "a host has every envelope", func() bool { return envelopes(n.hosts[0]) >= older+envelopes(n.owner) })
 	w.run(100 * time.Millisecond)
 	for _, p := range staff {
 		if len(p.node.Reader.Envelopes(n.id, epochs[len(epochs)-1], p.id)) != 1 {

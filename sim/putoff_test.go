@@ -175,11 +175,12 @@ func TestFirstHostsThatARetirementKeepsStayOnEveryDevice(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFirstHostsEndIfAnotherOwnersDeviceGetsTheNoticeFirst(t *testing.T) {
+func TestFirstHostsStayThoughAnotherOwnersDeviceGetsTheNoticeFirst(t *testing.T) {
 	devices, n := firstHostsCrossANotice(t, true)
 	for _, p := range devices {
-		if len(p.graphs[n.id].Hosts()) > 0 {
-			t.Errorf("on %s the host stays, so this is no known issue any more", p)
+		if len(p.graphs[n.id].Hosts()) == 0 {
+			t.Errorf("%s has no host", p)
 		}
 	}
+	n.delivers(n.ben, n.owner)
 }

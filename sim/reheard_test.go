@@ -106,3 +106,34 @@ func TestACrowdThatWasSentLateEditsCostsFewVerdicts(t *testing.T) {
 		t.Errorf("%d edits got %d verdicts", len(late), got)
 	}
 }
+
+// After so long apart, only the comparisons of the run that voted show the crowd's receipts to be late.
+func TestACrowdsReceiptsThatAreCloseToTheVoteStayLateAfterTheHostsRestart(t *testing.T) {
+	w, s := tellStory(newWorld(t, 1), 3, 64, 0)
+	s.owner.start()
+	w.run(10 * time.Second)
+	leaver := s.readers[0]
+	w.net.split(append([]*peer{s.hosts[0]}, s.readers...)...)
+	w.run(50 * time.Second)
+	w.must(s.remove(s.owner, leaver, s.root))
+	w.run(2 * time.Second)
+	late := s.write(leaver, s.root, "late")
+	w.within(5*time.Second, "the crowd has the edit", storedBy([]*write{late}, s.readers...))
+	w.net.heal()
+	if w.run(time.Minute); !late.lateOn(s.owner) {
+		t.Fatal("the edit is not late")
+	}
+	if got := len(s.owner.node.Reader.Items(s.id, s.root, item.Verdict)); got > 32 {
+		t.Errorf("it got %d verdicts", got)
+	}
+	for _, host := range s.hosts {
+		host.node.Commit()
+		host.crash()
+	}
+	for _, host := range s.hosts {
+		host.start()
+	}
+	if w.run(2 * time.Minute); !late.lateOn(s.owner) {
+		t.Errorf("the edit is no longer late; it is disputed: %t", late.disputedOn(s.owner))
+	}
+}

@@ -168,7 +168,7 @@ func TestACrossedResignationIsConfirmedOnceEitherHostThatLeftAnswers(t *testing.
 	}
 }
 
-func TestKnownIssueAWriteIsDisputedIfItsHostWasReplacedBeforeTheRemoval(t *testing.T) {
+func TestLimitAWriteIsDisputedIfItsHostWasReplacedBeforeTheRemoval(t *testing.T) {
 	w, d := newOffice(t, 5, 3, 3)
 	d.owner.start()
 	w.run(20 * time.Second)

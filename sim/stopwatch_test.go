@@ -17,6 +17,11 @@ func (p *peer) restartProcess() {
 	p.resetClock(p.skew)
 }
 
+func (p *peer) reboot() {
+	p.memory = nil
+	p.resetClock(0)
+}
+
 // strangersSavedApart is savedApart for a witness and a remover whose processes have never met.
 func strangersSavedApart(t *testing.T, after func(bureau)) (n bureau, early, late *write) {
 	t.Helper()
@@ -87,11 +92,16 @@ func TestWithoutHostsASavedWriteCountsByTheLastMeeting(t *testing.T) {
 	}
 }
 
-// This is a limit: the same bytes would come if the remover's machine had been off for long, and its clock were then set back.
+// This is a limit: the same bytes would come if the machines had been off for long, and their clocks were then set back.
 func TestWithoutHostsOrALastMeetingARebootOfTheRemoverLeavesADispute(t *testing.T) {
-	n, early, late := strangersSavedApart(t, func(n bureau) { n.owner.memory = nil; n.owner.resetClock(0) })
+	n, early, late := strangersSavedApart(t, func(n bureau) { n.owner.reboot(); n.cam.reboot() })
 	early.mustBeDisputed(n.owner, n.ben)
 	late.mustBeDisputed(n.owner, n.ben)
+}
+
+func TestWithoutHostsAColleaguesStopwatchBridgesARebootOfTheRemover(t *testing.T) {
+	n, early, late := strangersSavedApart(t, func(n bureau) { n.owner.reboot() })
+	n.mustCountOnly(early, late)
 }
 
 // The remover's timer races the word of the witness. Each order is played, by holding the remover up as the versions reach it.
@@ -212,4 +222,64 @@ func TestWithoutHostsTheWorkOfSomeoneWhomARetiredDeviceRemovedCounts(t *testing.
 	if w.run(2 * time.Minute); !work.currentOn(n.owner) || !work.currentOn(n.ben) {
 		t.Error("her work does not count")
 	}
+}
+
+// The witness and the remover meet only hours before and after, so just Cam's meetings with each can order the two.
+func TestWithoutHostsASavedWriteCountsByAChainOfMeetings(t *testing.T) {
+	for name, c := range map[string]struct {
+		witnessFirst bool
+		after        func(bureau)
+	}{
+		"he meets the witness first":                {true, func(bureau) {}},
+		"he meets the remover first":                {false, func(bureau) {}},
+		"all three reboot before the two next meet": {true, func(n bureau) { n.owner.reboot(); n.ben.reboot(); n.cam.reboot() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, early, late := savedWithGoBetween(t, authority.Write, c.witnessFirst, c.after)
+			n.mustCountOnly(early, late)
+		})
+	}
+}
+
+func TestWithoutHostsAReadersMeetingsOrderNothing(t *testing.T) {
+	n, early, _ := savedWithGoBetween(t, authority.Read, true, func(bureau) {})
+	early.mustBeDisputed(n.owner, n.ben)
+}
+
+func savedWithGoBetween(t *testing.T, level authority.Level, witnessFirst bool, after func(bureau)) (n bureau, early, late *write) {
+	t.Helper()
+	w, n := foundBureau(t, 0)
+	n.create()
+	n.staff(n.ada, n.ben)
+	w.must(n.grant(n.owner, n.cam, n.root, level))
+	n.save(n.owner, n.root, "first")
+	n.converge(20 * time.Second)
+	w.net.split(n.ada, n.ben)
+	n.cam.restartProcess()
+	n.cam.crash()
+	w.run(2 * time.Hour)
+	for _, toWitness := range []bool{witnessFirst, !witnessFirst} {
+		if w.net.heal(); toWitness {
+			w.net.split(n.ada, n.ben, n.cam)
+		} else {
+			w.net.split(n.ada, n.ben)
+		}
+		n.cam.start()
+		w.run(20 * time.Second)
+		n.cam.node.Commit()
+		n.cam.crash()
+	}
+	w.net.heal()
+	w.net.split(n.ada, n.ben)
+	early = n.save(n.ada, n.root, "early")
+	w.run(30 * time.Second)
+	w.must(n.remove(n.owner, n.ada, n.root))
+	w.run(100 * time.Millisecond)
+	late = n.save(n.ada, n.root, "late")
+	w.run(2 * time.Hour)
+	n.cam.start()
+	after(n)
+	w.net.heal()
+	w.run(2 * time.Minute)
+	return n, early, late
 }

@@ -149,3 +149,126 @@ func TestReplacingLostHostsGivesNoAccessBack(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstHostsThatNeverHadARemovalDoNotUndoIt(t *testing.T) {
+	for name, afterwards := range map[string]func(bureau){
+		"nothing else happens": func(bureau) {},
+		"the hosts restart": func(n bureau) {
+			for _, host := range n.spare {
+				host.restart()
+			}
+		},
+		"one of those who had it leaves": func(n bureau) { n.cut(n.ada) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newBureau(t, 0)
+			n.linkLaptop()
+			removal := n.removedApart(n.laptop)
+			n.laptop.crash()
+			w.net.heal()
+			w.net.split(n.ada, n.ben)
+			for _, host := range n.spare {
+				w.must(n.grant(n.owner, host, n.root, authority.Hold))
+			}
+			w.run(time.Minute)
+			n.signRetirement()
+			w.run(time.Minute)
+			w.net.heal()
+			w.run(time.Minute)
+			afterwards(n)
+			n.mustStayRemoved(removal)
+		})
+	}
+}
+
+func TestARemovalOutlastsEveryoneWhoBroughtItToTheFirstHosts(t *testing.T) {
+	w, n := newBureau(t, 0)
+	n.linkLaptop()
+	removal := n.removedApart(n.laptop)
+	n.laptop.crash()
+	w.net.heal()
+	w.net.split(n.ada, n.ben)
+	w.must(n.grant(n.owner, n.spare[0], n.root, authority.Hold))
+	w.run(time.Minute)
+	n.signRetirement()
+	w.run(time.Minute)
+	w.net.heal()
+	w.run(time.Minute)
+	n.cut(n.ada)
+	n.cut(n.ben)
+	n.cam.start()
+	w.run(time.Minute)
+	if n.withholds(n.owner, n.cam); n.spare[0].graphs[n.id].IsVoid(removal) {
+		t.Error("it is void")
+	}
+}
+
+func TestOnceAllHaveHeardOfTheFirstHostsARemovalWithAnOlderPastIsVoid(t *testing.T) {
+	w, n := newBureau(t, 0)
+	n.linkLaptop()
+	n.converge(30 * time.Second)
+	n.laptop.node.Commit()
+	n.laptop.crash()
+	old := n.laptop.graphs[n.id]
+	w.must(n.grant(n.owner, n.spare[0], n.root, authority.Hold))
+	w.run(time.Minute)
+	w.net.split(n.ben)
+	n.retireLaptop()
+	backdated, err := old.Remove(n.laptop.device, authority.Audience{Person: n.cam.device.Person()}, n.root, false)
+	w.must(err)
+	w.must(n.ben.node.AddRecords(backdated))
+	n.ben.settle()
+	w.net.heal()
+	w.run(2 * time.Minute)
+	for _, p := range []*peer{n.owner, n.ben, n.spare[0]} {
+		if !p.graphs[n.id].IsVoid(backdated[0].ID()) {
+			t.Errorf("on %s it is not void", p)
+		}
+	}
+	n.delivers(n.ben, n.cam)
+}
+
+// Ada has not heard of her removal. She removes Ben, and then writes.
+func TestWithoutHostsARemovalThatNobodyReceivedEndsUpVoidAndHoldsNoWorkBack(t *testing.T) {
+	for name, camHadIt := range map[string]bool{"nobody else had it": false, "a colleague who is away had it": true} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newBureau(t, 0)
+			w.must(n.grant(n.owner, n.ada, n.root, authority.Admin))
+			n.converge(20 * time.Second)
+			w.net.split(n.ada, n.cam)
+			if !camHadIt {
+				n.cam.crash()
+			}
+			w.run(15 * time.Second)
+			w.must(n.remove(n.ada, n.ben, n.root))
+			removal := n.ada.graphs[n.id].Removal(n.ben.id)[0]
+			if w.run(15 * time.Second); camHadIt {
+				n.cam.node.Commit()
+				n.cam.crash()
+			}
+			work := n.write(n.ada, n.root, "work")
+			n.cut(n.ada)
+			w.net.heal()
+			if w.run(2 * time.Minute); n.owner.graphs[n.id].Has(removal) {
+				t.Fatal("it is taken while a device that may have confirmed it is away")
+			}
+			w.net.split(n.ada) // Or he would take it from her, unaware.
+			n.cam.start()
+			w.run(time.Minute)
+			n.owner.node.Commit()
+			n.owner.restart()
+			w.net.heal()
+			w.run(2 * time.Minute)
+			for _, p := range []*peer{n.owner, n.cam} {
+				if g := p.graphs[n.id]; !g.Has(removal) || g.IsVoid(removal) == camHadIt || p.stored[work.entry.Version] == 0 {
+					t.Errorf("%s has the removal: %t, as void: %t, and her work: %t", p, g.Has(removal), g.IsVoid(removal), p.stored[work.entry.Version] != 0)
+				}
+			}
+			if camHadIt {
+				n.withholds(n.cam, n.ben)
+			} else {
+				n.delivers(n.cam, n.ben)
+			}
+		})
+	}
+}

@@ -21,6 +21,7 @@ func TestSchedulesThatEndedInAWrongVerdict(t *testing.T) {
 	slow.Test(t)
 	runSchedule(t, 630524, "", func(t *testing.T) { playSchedule(t, 630524, 0, long) })
 	runSchedule(t, 631340, "", func(t *testing.T) { playPreviewed(t, 631340, hostUplinks) })
+	runSchedule(t, 7430117, "", func(t *testing.T) { playPreviewed(t, 7430117, hostUplinks) })
 	runSchedule(t, 631144, "", func(t *testing.T) { playErasing(t, 631144) })
 	runSchedule(t, 1201474, "", func(t *testing.T) { playWrongClocks(t, 1201474) })
 	runSchedule(t, 7714016, "", func(t *testing.T) { playWrongClocks(t, 7714016) })
@@ -34,5 +35,20 @@ func TestSchedulesThatEndedInAWrongVerdict(t *testing.T) {
 func TestSchedulesWithAnErasedVersionThatLacksAPart(t *testing.T) {
 	slow.Test(t)
 	runSchedule(t, 900730, "", func(t *testing.T) { playErasing(t, 900730) })
+	runSchedule(t, 7420150, "", func(t *testing.T) { playErasing(t, 7420150) })
 	runSchedule(t, 901986, "", func(t *testing.T) { playPreviewed(t, 901986, hostUplinks) })
+}
+
+// In these schedules a removed signer cites a past without hosts, and only the first host that was appointed takes the record in time.
+func TestTheFirstOfSeveralHostsDoesNotKeepALateRemovalAlone(t *testing.T) {
+	slow.Test(t)
+	for _, seed := range []uint64{655, 856, 886, 1018} {
+		runSchedule(t, seed, "", func(t *testing.T) { playLate(t, seed) })
+	}
+}
+
+// A newcomer's grant rests on one that the hosts find void just after it has joined, so they send it no more votes.
+func TestADeviceLearnsThatTheGrantUnderItsOwnIsVoid(t *testing.T) {
+	slow.Test(t)
+	runSchedule(t, 760025, "", func(t *testing.T) { playLate(t, 760025) })
 }

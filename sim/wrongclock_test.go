@@ -248,8 +248,14 @@ func TestOneFastClockHoldsUpAGuestWhoHasNoOtherColleague(t *testing.T) {
 	if d.w.until(2*time.Minute, arrived) {
 		t.Fatal("the guest was served, though the owner says that the date has come and nobody denies it")
 	}
+	if report := temp.node.Freshness(d.id, d.root); !report.DateAlleged {
+		t.Errorf("the guest is not told why: %+v", report)
+	}
 	d.owner.setClock(0)
 	d.w.within(time.Minute, "the guest gets it", arrived)
+	if d.w.run(time.Second); temp.node.Freshness(d.id, d.root).DateAlleged {
+		t.Error("the guest is still told so")
+	}
 }
 
 // playWrongClocks is a fault schedule in which one machine's clock is set back and forth. Meanwhile

@@ -22,6 +22,8 @@ type runCommand struct {
 	Control bool          `help:"Play the writes over a bare tree of relays, with no faults, to show what the tool and the machines allow."`
 	output
 
+	UpgradeFrom string `help:"Have each peer run as this earlier build of the tool until the workload upgrades it." placeholder:"PROGRAM" type:"existingfile"`
+
 	Duration   time.Duration `group:"Changing the workload" help:"Replace its duration, and drop the events after it." placeholder:"30s"`
 	RateFactor float64       `group:"Changing the workload" default:"1" help:"Multiply its rates of writes and authority changes."`
 	Scale      float64       `group:"Changing the workload" default:"1" help:"Multiply its population, data and rates in proportion."`
@@ -99,6 +101,9 @@ func (c *runCommand) options() (o machine.Options, err error) {
 		if _, err := os.Stat(filepath.Dir(path)); err != nil {
 			return o, fmt.Errorf("the results could not go to %s; make its folder first: %w", path, err)
 		}
+	}
+	if c.UpgradeFrom != "" {
+		o.UpgradeFrom = []string{c.UpgradeFrom, "worker"}
 	}
 	self, err := os.Executable()
 	o.Worker = []string{self, "worker"}

@@ -7,11 +7,9 @@ import (
 	"os/signal"
 	"syscall"
 
+	_ "harborline/internal/base/headroom" // cli.Main takes over from it.
 	"harborline/internal/ui/cli"
 )
-
-// version is set by the release build. Any other build goes by what Go recorded.
-var version string
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -21,10 +19,9 @@ func main() {
 		ctx, _ = signal.NotifyContext(ctx, syscall.SIGHUP)
 	}
 	os.Exit(cli.Main(ctx, cli.Process{
-		Version: version,
-		Args:    os.Args[1:],
-		Stdin:   os.Stdin,
-		Stdout:  os.Stdout,
-		Stderr:  os.Stderr,
+		Args:   os.Args[1:],
+		Stdin:  os.Stdin,
+		Stdout: os.Stdout,
+		Stderr: os.Stderr,
 	}))
 }

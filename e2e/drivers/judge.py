@@ -22,6 +22,7 @@ class Record:
         self.others = {n: {"A": 3} for n in CHURN + NEW}; self.__dict__.update(r)
         self.by, self.of, self.text, self.info, self.parents, self.put, self.made = collections.defaultdict(list), collections.defaultdict(list), {}, {}, collections.defaultdict(set), {}, {}
         self.scope, self.name, self.anc, self.found, self.cases = {v: k for k, v in self.ids.items()}, {v: k for k, v in self.devices.items()}, {}, [], collections.Counter()
+        self.remade = {}  # the first ID of a save that its device made again -> the version that stands for it
         self.end = collections.defaultdict(dict)  # (device, phase) -> (op, resource or scope) -> event
         for e in self.events:
             self.by[e["op"]].append(e); self.of[e.get("story"), e["op"]].append(e)
@@ -32,6 +33,7 @@ class Record:
             if e["op"] == "log" and ok(e):
                 for v in e["out"]:
                     if not v.get("locked"): self.info[v["version"]] = v
+                    for first in v.get("was", []): self.remade[first] = v
                     if not v.get("after_gap"): self.parents[v["version"]].update(v["parents"])
             if e["phase"] != "load" and "version" not in e["q"]: self.end[e["p"], e["phase"]][e["op"], res(e) or e["q"].get("scope") or e["q"].get("space") or e["q"].get("target") or e.get("public")] = e
         for e in self.by["get"]:
@@ -44,6 +46,18 @@ class Record:
         self.groups = {e["out"]["group"]: e for e in reversed(self.by["share"]) if ok(e)}
 
     def final(self, op, key, p="o", phase="final"): return self.end[p, phase].get((op, key), {}).get("out")
+    def standing(self, e):
+        """The resource and version that a write has in the end."""
+        out = e["out"]
+        while out["version"] in self.remade: out = self.remade[out["version"]]
+        return out["resource"], out["version"]
+    def followed(self, comment):
+        """Whether a comment that was not yet saved when its story moved has been made again at a new place."""
+        return not safe(comment) and self.tried(comment["story"], "move") and any(comment["said"] in json.dumps(self.final("comments", d["resource"])) for d in self.story_docs[comment["story"]] if d["resource"] != res(comment))
+    def entangled(self, story):
+        """The resources of a story that are disputed, and in which a colleague has built on a removed writer's disputed version."""
+        logs = {d["resource"]: self.final("log", d["resource"]) or [] for d in self.story_docs[story]}
+        return {k for k, log in logs.items() for v in log if v.get("disputed") and any(x["device"] != v["device"] and v["version"] in self.past(x["version"]) for x in log)}
     def tried(self, story, *ops): return [e for op in ops for e in self.of[story, op] if maybe(e)]
     def past(self, v):
         if v not in self.anc: self.anc[v] = set(); self.anc[v] = set(self.parents[v]).union(*(self.past(p) for p in list(self.parents[v])))
@@ -75,9 +89,14 @@ class Record:
 
 @check
 def texts(r):
-    written = {p for e in r.by["put"] for p in e["text"].split("\n")}
-    bare = lambda p: re.sub(r"( kq\w+)(?: kq\w+)+", r"\1", p)
-    written |= set(map(bare, written))
+    # Prose merges word by word. A paragraph is its fixed words, with only those words and names that some writer gave it.
+    frame = lambda p: re.sub(r"seen by .*? near", "seen by near", re.sub(r" kq\w{4}x", "", p))
+    given = collections.defaultdict(set)
+    for p in {p for e in r.by["put"] for p in e["text"].split("\n")}: given[frame(p)] |= tokens(p)
+    for e in r.by["comment"]:
+        for words in given.values() if e.get("adds") else []:
+            if e["q"]["passage"]["quote"] in words: words.update(e["adds"])
+    merged = lambda p: "[...]" in p or frame(p) in given and tokens(p) <= given[frame(p)] and (not p.startswith("the ") or re.search(r"seen by (someone|Zq\w{4}x) near", p))
     seen = set()
     for e in r.by["get"]:
         if ok(e):
@@ -85,7 +104,7 @@ def texts(r):
             r.judge("P30 a version has the same bytes everywhere", r.text[v] == text, e)
             if v not in r.put and v not in seen and "story" in e:
                 seen.add(v); words = TOKEN.findall(text)
-                r.judge("P64 a merge has only paragraphs that someone wrote", all(p in written or bare(p) in written or "[...]" in p for p in text.split("\n")), e, [p for p in text.split("\n") if bare(p) not in written][:2])
+                r.judge("P64 a merge has only paragraphs that someone wrote", all(map(merged, text.split("\n"))), e, [p for p in text.split("\n") if not merged(p)][:2])
                 if r.parents[v] and all(p in r.text and len(TOKEN.findall(r.text[p])) == len(tokens(r.text[p])) for p in r.parents[v]) and r.info[v].get("action") != "restored":
                     r.judge("P63 a merge doubles nothing", len(words) == len(set(words)), e, [w for w in set(words) if words.count(w) > 1])
     for e in r.by["getbulk"]: r.judge("P30 a version has the same bytes everywhere", ok(e) and e["out"]["same"], e)
@@ -100,8 +119,11 @@ def durable(r):
         s = e["story"]
         if e["q"]["scope"] not in r.scope or r.lost_disk(e) or e["p"] in CHURN and not safe(e) or r.tried(s, "erase") or any(x["q"]["version"] == v for x in r.tried(s, "erasev")): continue
         for p, phase in [("o", "final")] + [("o3", "restart")] * bool(r.devices["o3"]):
-            log = r.final("log", e["out"]["resource"], p, phase) or []
-            r.judge("B4 P25 P28 P55 P56 an acknowledged version stays in the history", any(x["version"] == v and not x.get("locked") for x in log), e, "on", p)
+            resource, version = r.standing(e); log = r.final("log", resource, p, phase) or []
+            r.judge("B4 P25 P28 P55 P56 an acknowledged version stays in the history", any(x["version"] == version and not x.get("locked") for x in log), e, "on", p)
+    listed = {(e["p"], x["version"]) for e in r.by["log"] if ok(e) for x in e["out"]}
+    for v, e in r.made.items():
+        if v in r.remade: r.judge("P56 only a save that no other device had is made again", not safe(e) and not any(p != e["p"] and (p, v) in listed for p in r.devices), e)
     for e in r.by["get"]:
         if e["phase"] != "load" and "version" in e["q"]: r.judge("B4 P33 a listed version can be read in the end", ok(e), e)
     for e in r.by["bulk"]:
@@ -109,7 +131,7 @@ def durable(r):
     for e in r.by["comment"]:
         before = e["p"] in CHURN and safe(e) and not any(x["to"] == e["p"] and x["t0"] < e["t1"] for x in r.by["revoke"])
         if (r.counts(e) or before) and not r.tried(e["story"], "erase") and not r.unsaid(e) and (c := r.final("comments", res(e))):
-            r.judge("B4 P21 P67 an acknowledged comment stays", e["said"] in json.dumps(c), e)
+            r.judge("B4 P21 P67 an acknowledged comment stays", e["said"] in json.dumps(c) or r.followed(e), e)
     for e in r.by["unsay"]:
         if r.counts(e): r.judge("P214 P51 an erased comment is gone", not any(e["said"] in json.dumps(g["out"]) for g in r.of[e["story"], "comments"] + r.of[None, "inbox"] if g["phase"] != "load"), e)
 
@@ -126,7 +148,7 @@ def words_stay(r):
             ends = [x for x in r.tried(s, "unshare", "rm", "move") if x["t0"] < e["t1"]]
             if e["adds"] and (r.counts(e) or e["p"] in GUESTS and safe(e) and not ends):
                 r.judge("P63 P65 saved words are in the text, a conflict copy or the review list", e["adds"][0] in have, e, r.stories[s]["kinds"])
-        if any(r.counts(e) for e in r.of[s, "put"]) and not r.tried(s, "rm"):
+        if any(r.counts(e) for e in r.of[s, "put"]) and not r.tried(s, "rm") and not r.entangled(s):
             r.judge("P206 P61 a document that nobody deleted is listed", [d for d in r.live(s) if "(conflict" not in d["path"]], None, f"s{s}", r.stories[s]["kinds"])
 
 
@@ -142,7 +164,12 @@ def cuts_stay(r):
                     what = "P64 P201 a cut word is not in the document in the end" if d["resource"] == res(e) else f"P201 P66 a cut word is not in the {'moved' if r.tried(s, 'move') else 'replaced'} document in the end"
                     r.judge(what, not cut & tokens(r.now_text(d)), e, "in", d["scope"], d["resource"][:6], "waits for review" * any(v == a or v in r.past(a) for a in r.aside))
             for c in r.of[s, "cp"]:
-                if ok(c) and c["out"]["documents"] and c["t0"] > e["t1"] and safe(e): r.judge("P201 P66 a copy made after a cut lacks the word", not cut & tokens(r.text.get(c["out"]["documents"][0]["version"])), c)
+                if not (ok(c) and c["out"]["documents"] and c["t0"] > e["t1"] and safe(e)): continue
+                made = c["out"]["documents"][0]
+                if everywhere(e) and c["source"] == res(e) and c["q"]["to_scope"] == r.ids["A"]:  # It has new readers, so the hosts are asked first.
+                    r.judge("P66 a copy for new readers never has a word whose cut the hosts had", not cut & tokens(r.text.get(made["version"])), c, "cut by", r.line(e))
+                if (d := r.docs.get(made["resource"])) and not d.get("deleted"):
+                    r.judge("P201 a copy made after a cut lacks the word in the end", not cut & tokens(r.now_text(d)), c, "cut by", r.line(e))
             for g in r.of[s, "get"]:
                 if ok(g) and "version" not in g["q"] and res(g) == res(e) and (everywhere(e) and r.as_of(g) > e["t1"] + WELL or g["p"] == e["p"] and g["t0"] > e["t1"] and g["life"] == e["life"]):
                     r.judge("P201 get never shows a word that the device knows to be cut", not cut & tokens(g["out"]["text"]), g, "cut by", r.line(e))
@@ -196,7 +223,7 @@ def erasures(r):
 def current(r):
     writes = collections.defaultdict(list)
     for e in r.made.values(): writes[e["out"]["resource"]].append(e)
-    due = lambda w, g: w["p"] not in CHURN + GUESTS and (everywhere(w) and w["t1"] + WELL < r.as_of(g) or w["p"] == g["p"] and w["t1"] < g["t0"] and not any(f["p"] == w["p"] and f["kind"] in ("wipe", "rollback") for f in r.faults))
+    due = lambda w, g: w["out"].get("version") not in r.remade and w["p"] not in CHURN + GUESTS and (everywhere(w) and w["t1"] + WELL < r.as_of(g) or w["p"] == g["p"] and w["t1"] < g["t0"] and not any(f["p"] == w["p"] and f["kind"] in ("wipe", "rollback") for f in r.faults))
     for s in range(len(r.stories)):
         if r.tried(s, "erase", "erasev"): continue
         for g in r.of[s, "get"] + r.of[s, "ls"] + r.of[s, "log"]:
@@ -213,7 +240,7 @@ def current(r):
             r.judge("P35 P39 an answer has what all hosts had 10 s before, and the device's own writes", not late, g, "lacks", *map(r.line, late[:1]))
         for g in r.of[s, "comments"]:
             if ok(g) and g["p"] in r.levels and not g["out"].get("locked"):
-                late = [w for w in r.of[s, "comment"] if ok(w) and res(w) == res(g) and due(w, g) and not r.unsaid(w) and w["said"] not in json.dumps(g["out"])]
+                late = [w for w in r.of[s, "comment"] if ok(w) and res(w) == res(g) and due(w, g) and not r.unsaid(w) and w["said"] not in json.dumps(g["out"]) and not r.followed(w)]
                 r.judge("P35 comments are current", not late, g, "lacks", *map(r.line, late[:1]))
 
 
@@ -260,7 +287,7 @@ def removals(r):
                 r.judge("P21 P158 what was saved before a removal stays", v in log and not log[v].get("set_aside"), w, "disputed" * bool(log.get(v, {}).get("disputed")))
             elif last and last["op"] == "revoke" and last["code"] == 200 and last["t1"] < w["t0"] and not r.tried(w["story"], "accept", "decline"):
                 built = [r.name.get(x["device"]) for x in log.values() if v in r.past(x["version"]) and r.name.get(x["device"]) != n]
-                r.judge("P23 what is signed after a confirmed removal is set aside", v not in log or log[v].get("set_aside") and not log[v].get("disputed"), w, "disputed" * bool(log.get(v, {}).get("disputed")), "built on by", built[:3], "cut at", last["t1"])
+                r.judge("P23 what is signed after a confirmed removal is set aside", v not in log or log[v].get("set_aside") and (not log[v].get("disputed") or w["out"]["resource"] in r.entangled(w["story"])), w, "disputed" * bool(log.get(v, {}).get("disputed")), "built on by", built[:3], "cut at", last["t1"])
             if w["op"] == "put" and w["adds"] and not safe(w) and not any(w["adds"][0] in x["cuts"] for x in r.of[w["story"], "put"]) and not r.tried(w["story"], "rm", "restore"):
                 r.judge("P22 a removed person's unsaved work is kept", v in log or any(w["adds"][0] in (u["out"] or {}).get("text", "") for u in r.by["unsaved text"]), w)
 
@@ -349,6 +376,9 @@ def agreement(r):
                 r.judge("B1 P1 admins agree on who has access", ok(e) and {pick(x, "person", "level") for x in e["out"] if x["level"] != "hold"} == {pick(x, "person", "level") for x in ours["out"] if x["level"] != "hold"}, e)
             elif op == "ls" and (p in back or p in NEW and any(ok(g) and g["to"] == p and not r.lost_disk(g) for g in r.by["grant"])):
                 a, b = ({(d["resource"][:6], d["version"][:6], d["path"]) for d in x["out"] or [] if not d.get("deleted") and not d.get("only_set_aside") and "(conflict" not in d["path"]} for x in (ours, e))
+                asked = {q["resource"][:6] for q in r.final("questions", key) or [] if q.get("holds") and p in ("n1", "n2")}  # An open question keeps a story from those without history.
+                asked |= {k[:6] for s in range(len(r.stories)) for k in r.entangled(s) if p in ("n1", "n2")}  # A disputed one has no current text.
+                a, b = ({d for d in x if d[0] not in asked} for x in (a, b))
                 r.judge("P61 P84 P33 a newcomer lists every current document", a == b, e, "only o:", sorted(a - b)[:3], "only here:", sorted(b - a)[:3])
     for e in r.by["stat"]: r.judge("B5 P33 no document waits for its key 60 s after the heal", e["code"] != 503, e, e["path"])
     r.judge("B5 P33 all is in sync within 60 s of the heal", r.settled is not None, None, [(p, x["state"], x.get("reason"), x.get("unsaved"), x.get("pending")) for p in r.levels for x in (r.final("status", None, p) or {}).get("spaces", []) if x["state"] != "in sync" or x.get("unsaved") or x.get("pending")][:4])
@@ -357,7 +387,7 @@ def agreement(r):
         held, may = set(e["out"]), r.levels.get(e["p"]) or [s for s in r.ids if e["p"] in r.keepers[s[0]]]
         writes = [w for w in r.by["put"] + r.by["bulk"] if r.counts(w)]
         r.judge("B2 B5 B8 no peer holds a blob of a scope that is closed to it", not [w for w in writes if r.scope[w["q"]["scope"]] not in may and held & set(w["out"]["blobs"])], e)
-        lacks = [w for w in writes if r.scope[w["q"]["scope"]] in may and not r.tried(w.get("story", -1), "erase", "erasev") and set(w["out"]["blobs"]) - held]
+        lacks = [w for w in writes if r.scope[w["q"]["scope"]] in may and not r.tried(w.get("story", -1), "erase", "erasev") and w["out"].get("version") not in r.remade and set(w["out"]["blobs"]) - held]
         if e["p"] != "lt": r.judge("B5 P33 P122 every peer holds all the blobs that it may", not lacks, e, len(lacks), *map(r.line, lacks[:1]))
 
 

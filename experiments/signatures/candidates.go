@@ -6,6 +6,8 @@ import (
 	circl "github.com/cloudflare/circl/sign/ed25519"
 	"github.com/hdevalence/ed25519consensus"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"harborline/internal/base/sigcheck"
 )
 
 // claim is a signature with all that is needed to judge it.
@@ -26,6 +28,10 @@ var candidates = []candidate{
 	{"voi, compatible", uncached(func(c claim) bool { return voi.VerifyWithOptions(c.key, c.msg, c.sig, likeStandard) })},
 	{"voi, compatible, expanded key", expanded(likeStandard)},
 	{"voi, cofactored, expanded key", expanded(&voi.Options{Verify: voi.VerifyOptionsZIP_215})},
+	{"sigcheck, compatible, expanded key", func(key []byte) func(claim) bool {
+		k := sigcheck.Expand(sigcheck.Key(key))
+		return func(c claim) bool { return k.Verify(c.msg, sigcheck.Signature(c.sig)) }
+	}},
 }
 
 func standard(c claim) bool { return ed25519.Verify(c.key, c.msg, c.sig) }

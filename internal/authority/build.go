@@ -36,6 +36,10 @@ type Terms struct {
 	Via RecordID
 	// Nonce is that of the [Offer] that the grant is for, if there is one.
 	Nonce [32]byte
+	// Team marks the grant as one of a team's.
+	Team TeamID
+	// Lifts is the number of the person's last suspension that the grant is made in spite of.
+	Lifts uint64
 }
 
 // Genesis starts a space. The signer's person is always an owner. The nonce
@@ -164,12 +168,12 @@ func (g *Graph) draftGrant(signer *identity.Device, t Terms) (Draft, error) {
 	}
 	d.Via, d.Scope, d.Level, d.CanShare, d.Until = via.id(), t.Scope, t.Level, t.CanShare, t.Until
 	d.Person, d.Target, d.NoHistory, d.Relay = t.To.Person, RecordID(t.To.Scope), t.NoHistory, t.Relay
-	d.Learner, d.Nonce = t.Learner, t.Nonce
+	d.Learner, d.Nonce, d.Basis, d.Lifts = t.Learner, t.Nonce, optional(t.Team), t.Lifts
 	if p := g.people[t.To.Person]; p != nil && len(p.removes) > 0 {
 		planned := newGrant(&Record{level: t.Level}, e, via, on)
 		planned.to = p
 		for _, c := range p.removes {
-			if c.reaches(planned) {
+			if c.record.Suspension() == nil && c.reaches(planned) {
 				d.Overrides = append(d.Overrides, c.record.id)
 			}
 		}
@@ -192,7 +196,7 @@ func (g *Graph) viaForGrant(issuer *person, on *scope, t Terms) (*grant, error) 
 	case t.toScope() && (t.Level > Write || t.CanShare):
 		return nil, forbidden("a grant to a group is read, comment or write, and cannot be shared")
 	}
-	serves := func(x *grant) bool { return x.canIssue(on, t.Level, t.toScope()) }
+	serves := func(x *grant) bool { return x.canIssue(on, t.Level, t.toScope()) && mayMark(x, t.Team) }
 	if t.Via != (RecordID{}) {
 		if via := lookup[grant](g, t.Via); via != nil && via.to == issuer && via.live() && serves(via) {
 			return via, nil
@@ -207,7 +211,7 @@ func (g *Graph) viaForGrant(issuer *person, on *scope, t Terms) (*grant, error) 
 	switch {
 	case ok:
 		return via, nil
-	case t.toScope() || t.Level == Admin:
+	case t.toScope() || t.Level == Admin || t.Team != TeamID{}:
 		return nil, forbidden("this grant takes admin on the scope; ask an admin or an owner")
 	default:
 		return nil, forbidden("granting %[1]s takes admin, or a %[1]s grant on that scope that may be shared; ask an admin or an owner", t.Level)

@@ -29,7 +29,7 @@ func TestAConfinedDeviceIsEnrolledOnlyWhereItHasAPass(t *testing.T) {
 		}
 		chosen, err := i == 0, g.Add(record)
 		if offered != chosen || errors.Is(err, authority.ErrMalformed) == chosen ||
-			(g.Membership(phone.ID()) == authority.Member) != chosen || (g.Rules() == authority.LatestRules) != chosen {
+			(g.Membership(phone.ID()) == authority.Member) != chosen || (g.Rules() == authority.RulesWithRosters) != chosen {
 			t.Errorf("chosen %v: offered %v, added with %v, under rule set %d", chosen, offered, err, g.Rules())
 		}
 	}

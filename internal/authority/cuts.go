@@ -5,13 +5,13 @@ import (
 	"slices"
 )
 
-// mayCut reports whether a has the authority to cut x (rule 3). It does not matter
+// mayCut reports whether a has the authority to cut x (rules 3 and 23). It does not matter
 // whether that authority is still live.
 func (a actor) mayCut(x *grant) bool {
 	if a.owner || a.signer.person == x.to {
 		return true
 	}
-	return a.via != nil && (x.descendsFrom(a.via) || x.level.ordinary() && a.via.administers(x.scope))
+	return a.via != nil && (x.descendsFrom(a.via) || x.level.ordinary() && a.via.administers(x.scope) || a.via.leads(x))
 }
 
 // acting returns the authority of a record that e makes now, through via, which may be nil.
@@ -43,8 +43,11 @@ func (g *Graph) enders(c *cut) iter.Seq[*cut] {
 }
 
 // reaches reports whether remove c applies to a grant to its person, unless
-// that overrides it or is fenced (rule 5).
+// that overrides it or is fenced (rules 5 and 22).
 func (c *cut) reaches(x *grant) bool {
+	if s := c.record.Suspension(); s != nil {
+		return x.yieldsTo(s.Number)
+	}
 	return x.scope.within(c.scope) && c.mayCut(x)
 }
 
@@ -55,6 +58,8 @@ func (g *Graph) aimsAt(c *cut, x *grant) bool {
 	switch {
 	case c.record.kind == KindRevoke:
 		return !c.idle && (!c.record.ByHosts() || c.backers != nil) // Rules 3 and 15.
+	case c.record.Suspension() != nil: // No grant overrides one.
+		return c.reaches(x)
 	case c.record.kind == KindRemove:
 		return c.reaches(x) && !x.record.list().contains(c.record.id) &&
 			(!x.record.OverridesPast() || c.at > x.at || !g.pastOf(x.at).has(c.at))
@@ -86,7 +91,7 @@ func (g *Graph) applyEarlierCuts(x *grant) {
 	if x.to != nil && len(x.to.removes) > 0 {
 		past := g.pastOf(x.at)
 		for _, c := range x.to.removes {
-			if x.record.OverridesPast() && past.has(c.at) { // This spares aimsAt finding the past again.
+			if x.record.OverridesPast() && past.has(c.at) && c.record.Suspension() == nil { // This spares aimsAt finding the past again.
 				continue
 			}
 			if g.aimsAt(c, x) && !past.hasAny(g.enders(c)) {

@@ -49,6 +49,9 @@ type Draft struct {
 	Notice        *identity.Retirement
 	Rules         uint64
 	Lease         LeaseSeconds
+	Lifts         uint64
+	// Basis is a follow record's list, a grant's team, or the proof in a suspension.
+	Basis []byte
 }
 
 // body is the signed part of every kind of record. A record is its body
@@ -85,6 +88,7 @@ type body struct {
 	Heritable     bool         `cbor:"27,keyasint,omitempty"`
 	Number        uint64       `cbor:"28,keyasint,omitempty"`
 	Round         uint64       `cbor:"29,keyasint,omitempty"`
+	Basis         []byte       `cbor:"30,keyasint,omitempty"`
 }
 
 // Encode returns the signed record without checking it. signer is nil for a
@@ -100,7 +104,7 @@ func (d Draft) Encode(signer Signer) []byte {
 		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Follows), pack(d.Policy.Replaceable)),
 		Level: d.Level.code(), CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
 		Until: d.Until, OverridesPast: d.OverridesPast, Trustees: pack(d.Trustees.People), Need: uint64(d.Trustees.Need + d.Policy.Hosts),
-		Approvals: packApprovals(approvals), Learner: d.Learner, Among: pack(d.Policy.Among), Heritable: d.Heritable,
+		Approvals: packApprovals(approvals), Learner: d.Learner, Among: pack(d.Policy.Among), Heritable: d.Heritable, Number: d.Lifts, Basis: d.Basis,
 	}
 	if d.Kind == KindRoster {
 		b.Nonce, b.Among, b.Number, b.Round = optional(d.Roster.Follows), pack(d.Roster.Hosts), d.Roster.Number, d.Round

@@ -26,6 +26,7 @@ type Grant struct {
 	Until     EndDate  `json:"until,omitempty"`
 	RenewedBy RecordID `json:"renewed_by,omitzero"`
 	Via       RecordID `json:"via,omitzero"`
+	Team      TeamID   `json:"team,omitzero"`
 	EndedBy   *Cut     `json:"ended_by,omitempty"` // the earliest cut that kills it; nil if it is live
 }
 
@@ -35,6 +36,8 @@ type Cut struct {
 	Kind   Kind              `json:"kind"`
 	By     identity.PersonID `json:"by"`              // zero for a succession
 	Device identity.DeviceID `json:"device,omitzero"` // that signed it; zero for a relayed notice
+	// Suspended is set for a suspension, and is whom it is of. By is then only who brought it in.
+	Suspended identity.PersonID `json:"suspended,omitzero"`
 }
 
 // Step is one grant on a route.
@@ -237,7 +240,7 @@ func (g *Graph) describe(x *grant) Grant {
 	described := Grant{
 		ID: x.record.id, By: x.signer.person.id, Device: x.record.Signer(), To: x.record.Audience(),
 		Scope: x.scope.id, Level: x.level, CanShare: x.canShare, Relay: x.record.Relay(), Until: x.record.Until(), Via: x.via.id(),
-		NoHistory: x.noHistory,
+		NoHistory: x.noHistory, Team: x.record.Team(),
 	}
 	if now := g.current(x); now != x {
 		described.RenewedBy = now.id()
@@ -260,6 +263,9 @@ func (c *cut) describe() Cut {
 	if c.signer != nil {
 		described.By = c.signer.person.id
 	}
+	if c.record.Suspension() != nil {
+		described.Suspended = c.record.Person()
+	}
 	return described
 }
 
@@ -281,6 +287,11 @@ func (g *Graph) cutters(x *grant) []identity.PersonID {
 	for above := x.via; above != nil; above = above.via {
 		if above.live() {
 			ids = append(ids, above.to.id)
+		}
+	}
+	for _, lead := range g.teams[x.record.Team()] {
+		if lead.live() && lead.leads(x) {
+			ids = append(ids, lead.to.id)
 		}
 	}
 	for _, p := range g.admins {

@@ -33,8 +33,12 @@ type Graph struct {
 	dated        bool // a grant has an end date
 	commenters   bool // a grant is of comment
 	cuts         []*cut
-	settings     []*setting     // the latest
-	policies     []*policy      // in order of addition
+	settings     []*setting // the latest
+	raises       []*Record  // in order of addition, without the void
+	policies     []*policy  // in order of addition
+	following    []*policy  // the follow records, likewise
+	teams        map[TeamID][]*grant
+	lifting      bool           // a grant lifts a suspension
 	appointments []*appointment // likewise, without the unfounded
 	appointed    map[*grant]*appointment
 	rosters      rosters
@@ -70,6 +74,7 @@ func New(genesis *Record) (*Graph, error) {
 		people:    map[identity.PersonID]*person{},
 		devices:   map[identity.DeviceID]deviceEntry{},
 		appointed: map[*grant]*appointment{},
+		teams:     map[TeamID][]*grant{},
 		badges:    newBadges(2),
 	}
 	g.addTerm(genesis, 0, nil, false)
@@ -127,6 +132,12 @@ func (g *Graph) add(r *Record, void bool) error {
 		if p, err = g.resolvePolicy(r, l); err == nil {
 			g.append(r, parents, nil)
 			g.policies = append(g.policies, p)
+		}
+	case KindFollow:
+		var f *policy
+		if f, err = g.resolveFollow(r, l); err == nil {
+			g.append(r, parents, nil)
+			g.following = append(g.following, f)
 		}
 	case KindRoster:
 		if err = g.resolveRoster(r); err == nil {
@@ -338,6 +349,10 @@ func (g *Graph) addGrant(x *grant) {
 	x.tally.levels[ignoringCuts] |= 1 << x.level
 	g.count(x, +1)
 	g.commenters = g.commenters || x.level == Comment
+	g.lifting = g.lifting || x.record.Lifts() > 0
+	if team := x.record.Team(); x.ofTeam() {
+		g.teams[team] = append(g.teams[team], x)
+	}
 	x.signer.issued = append(x.signer.issued, x)
 	if x.via != nil {
 		x.sibling, x.via.child = x.via.child, x

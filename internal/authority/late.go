@@ -74,7 +74,7 @@ func (g *Graph) madeGood(x *grant, blame map[*grant]*cut) bool {
 func (x *grant) terms() Terms {
 	return Terms{
 		To: x.record.Audience(), Scope: x.scope.id, Level: x.level, CanShare: x.canShare, NoHistory: x.noHistory,
-		Relay: x.record.Relay(), Learner: x.record.Learner(), Until: x.endDate(),
+		Relay: x.record.Relay(), Learner: x.record.Learner(), Until: x.endDate(), Lifts: x.record.Lifts(),
 	}
 }
 
@@ -101,6 +101,9 @@ func (g *Graph) Reissue(signer *identity.Device, grants []RecordID) (records []*
 		terms := x.terms()
 		if x.level != Hold { // A host's grant has no end date, whatever else its holder was given.
 			terms.Until = g.lastDay(x)
+		}
+		if x.ofTeam() { // It must still end with its place in the team.
+			terms.Team, terms.Nonce = x.record.Team(), x.record.Nonce()
 		}
 		if done[terms] {
 			continue

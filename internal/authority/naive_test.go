@@ -177,7 +177,7 @@ func (n *naive) expires(revoke *Record) bool {
 		}
 		above := n.records[r.Via()]
 		return above == nil || n.author(r) == target.Person() || slices.Contains(n.ancestors(target), above) ||
-			n.adminOver(above, target.Scope()) && (target.Level() == Read || target.Level() == Comment || target.Level() == Write)
+			(n.adminOver(above, target.Scope()) || leadsTeamOf(above, target)) && (target.Level() == Read || target.Level() == Comment || target.Level() == Write)
 	}
 	return via != nil && via.Level() == Hold && (target.Until() != 0 || known.any(dates))
 }
@@ -210,22 +210,27 @@ func (n *naive) wellFormed(r *Record) bool {
 	if via != nil && (via.Kind() != KindGrant || via.Person() != n.author(r)) {
 		return false
 	}
-	if r.Kind() != KindRevoke && r.Kind() != KindSetting && !slices.Contains(n.scopes(), r.Scope()) {
+	if r.Kind() != KindRevoke && r.Kind() != KindSetting && r.Kind() != KindFollow && !slices.Contains(n.scopes(), r.Scope()) {
 		return false
 	}
 	asOwner := via == nil && n.byOwner(r, n.author(r))
 	switch r.Kind() {
 	case KindHorizon:
 		return true
-	case KindSetting:
+	case KindSetting, KindFollow:
 		return asOwner
 	case KindGroup:
 		return asOwner || n.adminOver(via, r.Scope())
 	case KindGrant:
-		return n.namesSoundly(r) && (asOwner || n.narrows(r, via))
+		return n.namesSoundly(r) && (asOwner || n.narrows(r, via) && (r.Team() == TeamID{} || via.Level() == Admin || via.Team() == r.Team()))
 	case KindRevoke:
 		return n.is(r.Target(), KindGrant) && (n.mayCut(r, n.records[r.Target()]) || n.expires(r))
 	default:
+		if s := r.Suspension(); s != nil {
+			hostless := !n.past(r).any(func(x *Record) bool { return x.Kind() == KindGrant && x.Level() == Hold }) ||
+				n.past(r).any(func(x *Record) bool { return x.Kind() == KindRoster && len(x.Roster().Hosts) == 0 })
+			return (asOwner || via != nil && (via.Level() == Hold || hostless)) && n.past(r).any(func(f *Record) bool { return f.Followed() == s.List })
+		}
 		return asOwner || via != nil || n.author(r) == r.Person()
 	}
 }
@@ -247,7 +252,12 @@ func (n *naive) narrows(grant, via *Record) bool {
 func (n *naive) mayCut(cut, grant *Record) bool {
 	via := n.records[cut.Via()]
 	return n.byOwner(cut, n.author(cut)) || n.author(cut) == grant.Person() || slices.Contains(n.ancestors(grant), via) ||
-		n.adminOver(via, grant.Scope()) && (grant.Level() == Read || grant.Level() == Comment || grant.Level() == Write)
+		(n.adminOver(via, grant.Scope()) || leadsTeamOf(via, grant)) && (grant.Level() == Read || grant.Level() == Comment || grant.Level() == Write)
+}
+
+// Rule 23.
+func leadsTeamOf(via, grant *Record) bool {
+	return via != nil && via.CanShare() && via.Team() != TeamID{} && via.Team() == grant.Team() && via.Scope() == grant.Scope()
 }
 
 // Rule 4.
@@ -274,6 +284,10 @@ func (n *naive) touches(cut, grant *Record) bool {
 	case KindRevoke:
 		touches = cut.Target() == grant.ID() && !n.unfounded(cut) && !n.idle(cut, grant) && !n.fenced(cut, grant)
 	case KindRemove:
+		if s := cut.Suspension(); s != nil { // Rule 22.
+			touches = cut.Person() == grant.Person() && grant.Level() != Hold && grant.Lifts() < s.Number && !n.fenced(cut, grant)
+			break
+		}
 		touches = cut.Person() == grant.Person() && n.within(grant.Scope(), cut.Scope()) && n.mayCut(cut, grant) &&
 			!slices.Contains(grant.Overrides(), cut.ID()) && (!grant.OverridesPast() || n.past(grant)[cut.ID()] == nil) && !n.fenced(cut, grant)
 	case KindSuccession:

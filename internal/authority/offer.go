@@ -74,4 +74,6 @@ func (p *person) unseatings(v view) (cuts []*cut) {
 }
 
 // byDate reports whether c is a host's revoke of a grant whose last day has passed.
-func (c *cut) byDate() bool { return c.via != nil && c.via.level == Hold }
+func (c *cut) byDate() bool {
+	return c.via != nil && c.via.level == Hold && c.record.kind == KindRevoke
+}

@@ -186,7 +186,7 @@ func TestLateCutsAreShownAndReissued(t *testing.T) {
 		more: ann revoke puppet via a`)
 	late := s.g.LateCuts()
 	equal(t, "late cuts", len(late), 1)
-	equal(t, "the cut", late[0].Cut, Cut{s.id("spite"), KindRemove, who("ann"), dev("ann").ID()})
+	equal(t, "the cut", late[0].Cut, Cut{ID: s.id("spite"), Kind: KindRemove, By: who("ann"), Device: dev("ann").ID()})
 	var lost []RecordID
 	for _, x := range late[0].Lost {
 		lost = append(lost, x.ID)

@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
+	"harborline/internal/identity/memberlist"
 )
 
 const (
@@ -49,27 +50,29 @@ const (
 	hasHeritable
 	hasNumber
 	hasRound
+	hasBasis
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
 
 // lastKey is that of the last field.
-var lastKey = uint64(bits.Len32(uint32(hasRound)))
+var lastKey = uint64(bits.Len32(uint32(hasBasis)))
 
 // shapes lists the fields that each kind must have and may have.
 var shapes = [...]struct{ must, may fieldSet }{
 	KindGenesis:    {hasSigner | hasList | hasChain | hasRules, hasNonce | hasTrustees | hasNeed},
 	KindDevice:     {hasSpace | hasChain, hasSeen | hasTarget},
 	KindGroup:      {byMember | hasScope, hasSeen | hasVia | hasNonce},
-	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasNonce | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil | hasLearner | hasApprovals},
+	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasNonce | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil | hasLearner | hasApprovals | hasNumber | hasBasis},
 	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList | hasApprovals | hasHeritable},
-	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList | hasHeritable},
+	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList | hasHeritable | hasBasis},
 	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice | hasHeritable},
-	KindSetting:    {byMember | hasLease, hasSeen},
+	KindSetting:    {byMember, hasSeen | hasLease | hasRules},
 	KindHorizon:    {byMember | hasScope, hasSeen},
 	KindSuccession: {hasSpace | hasSigner | hasList | hasOwners, hasSeen | hasTrustees | hasNeed | hasApprovals | hasHeritable},
 	KindPolicy:     {byMember, hasSeen | hasList | hasNeed | hasAmong},
 	KindRoster:     {hasSpace | hasSigner | hasNumber, hasSeen | hasNonce | hasAmong | hasRound | hasApprovals | hasChain},
+	KindFollow:     {byMember, hasSeen | hasBasis},
 }
 
 // IDOf returns the ID of an encoded record without decoding or verifying it.
@@ -106,13 +109,14 @@ func ParseTrusted(raw []byte) (*Record, error) { return decode(raw, trusting) }
 
 // proofParsers read the fields that carry signatures of their own.
 type proofParsers struct {
-	chain  func([]byte) (identity.Chain, error)
-	notice func([]byte) (identity.Retirement, error)
+	chain      func([]byte) (identity.Chain, error)
+	notice     func([]byte) (identity.Retirement, error)
+	suspension func([]byte) (memberlist.Proof, error)
 }
 
 var (
-	verifying = proofParsers{identity.ParseChain, identity.ParseRetirement}
-	trusting  = proofParsers{identity.ParseTrustedChain, identity.ParseTrustedRetirement}
+	verifying = proofParsers{identity.ParseChain, identity.ParseRetirement, memberlist.ParseProof}
+	trusting  = proofParsers{identity.ParseTrustedChain, identity.ParseTrustedRetirement, memberlist.ParseTrustedProof}
 )
 
 func decode(raw []byte, parse proofParsers) (*Record, error) {
@@ -134,6 +138,9 @@ func decode(raw []byte, parse proofParsers) (*Record, error) {
 	if err := r.decodeRare(rare, parse); err != nil {
 		return nil, err
 	}
+	if err := r.decodeBasis(rare, parse); err != nil {
+		return nil, err
+	}
 	if err := r.checkAlone(); err != nil {
 		return nil, err
 	}
@@ -148,7 +155,7 @@ type rawRareFields struct {
 	among            idList
 	need, until      uint64
 	number, round    uint64
-	approvals        []byte
+	approvals, basis []byte
 	// approvalsAt is where that field lies, with its key.
 	approvalsAt extent
 }
@@ -189,6 +196,8 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 			rare.chain = filled()
 		case hasNotice:
 			rare.notice = filled()
+		case hasBasis:
+			rare.basis = filled()
 		case hasRules:
 			rare.rules = s.Uint()
 			s.Require(rare.rules > 0)
@@ -225,7 +234,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	switch err := s.Close(); {
 	case err != nil:
 		return rare, malformed("%w", err)
-	case kind < uint64(KindGenesis) || kind > uint64(KindRoster):
+	case kind < uint64(KindGenesis) || kind >= uint64(len(kindNames)):
 		return rare, malformed("kind %d is unknown: %w", kind, ErrUnknownForm)
 	case level >= uint64(len(levelsByCode)):
 		return rare, malformed("level %d is unknown: %w", level, ErrUnknownForm)
@@ -267,8 +276,8 @@ func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) (err error) 
 		return malformed("a retire has a chain or a notice, not both")
 	case rare.until != 0:
 		r.rare = &rareFields{until: EndDate(rare.until)}
-	case rare.lease != 0:
-		r.rare = &rareFields{lease: LeaseSeconds(rare.lease)}
+	case r.kind == KindSetting:
+		r.rare = &rareFields{lease: LeaseSeconds(rare.lease), rules: rare.rules}
 	case rare.chain != nil:
 		chain, err := parse.chain(rare.chain)
 		if err != nil {

@@ -77,7 +77,7 @@ func TestParseNamesTheFault(t *testing.T) {
 	}
 	for mentions, raw := range map[string][]byte{
 		"is not between":    make([]byte, MaxRecordSize+1),
-		"is unknown":        encode(body{Kind: KindRoster + 1}),
+		"is unknown":        encode(body{Kind: KindFollow + 1}),
 		"wrong fields":      encode(body{Kind: KindDevice, Space: one, Chain: chain.Marshal(), Level: 2}),
 		"is not an ID":      encode(body{Kind: KindDevice, Space: one[1:], Chain: chain.Marshal()}),
 		"ascending order":   encode(body{Kind: KindDevice, Space: one, Chain: chain.Marshal(), Seen: slices.Concat(one, one)}),
@@ -157,7 +157,7 @@ func FuzzRecord(f *testing.F) {
 			Kind: r.Kind(), Space: r.field(fieldSpace), Seen: r.Seen(), DeviceRecord: r.DeviceRecord(), Via: r.Via(), Scope: r.Scope(),
 			Person: r.Person(), Target: r.Target(), Nonce: r.field(fieldNonce), Level: r.Level(), CanShare: r.CanShare(),
 			Overrides: r.Overrides(), Keep: r.Keep(), Owners: r.Owners(), Notice: r.Notice(), Rules: r.Rules(), OverridesPast: r.OverridesPast(),
-			Follows: r.Follows(), Trustees: r.Charter().Trustees, Approvals: r.charter().approvals,
+			Follows: r.Follows(), Trustees: r.Charter().Trustees, Approvals: r.charter().approvals, Lifts: r.Lifts(),
 		}
 		if d.Notice == nil {
 			d.Chain = r.Chain()
@@ -175,7 +175,7 @@ func FuzzRecord(f *testing.F) {
 // scanAgrees holds the scanner to the general decoder, which defines the encoding.
 func scanAgrees(t *testing.T, encoded []byte) {
 	var want body
-	valid := codec.Unmarshal(encoded, &want) == nil && want.Kind >= KindGenesis && want.Kind <= KindRoster && want.Level <= 5 && want.Need <= MaxTrustees &&
+	valid := codec.Unmarshal(encoded, &want) == nil && want.Kind >= KindGenesis && want.Kind <= KindFollow && want.Level <= 5 && want.Need <= MaxTrustees &&
 		(want.Lease == 0 || want.Lease.valid()) && encoded[0] < 0xa0+24
 	for _, id := range [][]byte{want.Space, want.Signer, want.Device, want.Via, want.Scope, want.Person, want.Target, want.Nonce} {
 		valid = valid && (len(id) == 0 || len(id) == idSize && [idSize]byte(id) != [idSize]byte{})
@@ -192,7 +192,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 	got := body{
 		r.kind, id(fieldSpace), id(fieldSigner), id(fieldDevice), id(fieldVia), id(fieldScope), id(fieldPerson), id(fieldTarget),
 		id(fieldNonce), r.seen(), r.list(), r.level.code(), r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(), r.Relay(), r.OverridesPast(),
-		rare.owners, rare.trustees, rare.need, rare.approvals, EndDate(rare.until), r.Learner(), rare.among, r.fields&hasHeritable != 0, rare.number, rare.round,
+		rare.owners, rare.trustees, rare.need, rare.approvals, EndDate(rare.until), r.Learner(), rare.among, r.fields&hasHeritable != 0, rare.number, rare.round, rare.basis,
 	}
 	if !bytes.Equal(codec.Marshal(got), encoded) {
 		t.Fatalf("%x was read as %+v", encoded, got)
@@ -203,7 +203,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 func fullBodies() [][]byte {
 	id := func(b byte) []byte { return optional(filled(b)) }
 	with := func(via []byte, heritable bool) []byte {
-		return codec.Marshal(body{KindGrant, id(1), id(2), id(3), via, nil, nil, nil, nil, id(9), id(10), 3, true, []byte{1}, []byte{2}, 300, 90, true, true, true, id(11), id(12), 2, []byte{3}, 1e9, true, id(13), heritable, 0, 0})
+		return codec.Marshal(body{KindGrant, id(1), id(2), id(3), via, nil, nil, nil, nil, id(9), id(10), 3, true, []byte{1}, []byte{2}, 300, 90, true, true, true, id(11), id(12), 2, []byte{3}, 1e9, true, id(13), heritable, 0, 0, nil})
 	}
 	return [][]byte{with(id(4), false), with(nil, true), codec.Marshal(body{Kind: KindRoster, Among: id(13), Number: 2, Round: 300})}
 }

@@ -64,19 +64,24 @@ func (p *policy) allows(target *grant) bool {
 
 // policyIn returns the policy record that prevails among the records in v (rule 14), or nil.
 func (g *Graph) policyIn(v view) *policy {
-	var latest []*policy
-	for _, p := range slices.Backward(g.policies) {
-		followed := func(later *policy) bool { return g.pastOf(later.at).has(p.at) }
-		if v.has(p.at) && !slices.ContainsFunc(latest, followed) && !v.hasAny(g.lapsesOf(p)) {
-			latest = append(latest, p)
-		}
-	}
+	latest := g.latestOf(g.policies, v)
 	if len(latest) == 0 {
 		return nil
 	}
 	return slices.MinFunc(latest, func(a, b *policy) int {
 		return cmp.Or(cmp.Compare(a.record.Policy().Hosts, b.record.Policy().Hosts), codec.CompareIDs(a.record.id, b.record.id))
 	})
+}
+
+// latestOf returns those of some owners' records in v that have not lapsed, and that no other such has in its past.
+func (g *Graph) latestOf(records []*policy, v view) (latest []*policy) {
+	for _, p := range slices.Backward(records) {
+		followed := func(later *policy) bool { return g.pastOf(later.at).has(p.at) }
+		if v.has(p.at) && !slices.ContainsFunc(latest, followed) && !v.hasAny(g.lapsesOf(p)) {
+			latest = append(latest, p)
+		}
+	}
+	return latest
 }
 
 // lapsesOf yields the cuts that end the device or the seat that signed p, without having seen p.

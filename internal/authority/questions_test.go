@@ -17,7 +17,7 @@ import (
 var notAsked = map[string]string{
 	"they change the graph, or only run a question":    "Add AddVoid Revised Suppose Disregarding On",
 	"they tell of the order of arrival":                "At Position BeforeGrants MaySilence Missing Past Outcome EndedBy EndsOlder LateSince",
-	"they build records, and have tests of their own":  "Draft Group Grant GrantCard Admit Enrol Merge Revoke Remove Retire Exclude Propose Enact RelayNotices Expire Horizon AgreeToLateCuts Reissue Replace SetLease SetPolicy MoveGrant MoveRevoke KnowsOfHosts Elect FoundRoster RecoverRoster",
+	"they build records, and have tests of their own":  "Follow Suspend EndPlace RemoveTeam Draft Group Grant GrantCard Admit Enrol Merge Revoke Remove Retire Exclude Propose Enact RelayNotices Expire Horizon AgreeToLateCuts Reissue Replace SetLease Raise SetPolicy MoveGrant MoveRevoke KnowsOfHosts Elect FoundRoster RecoverRoster",
 	"they return a record by its ID, whoever holds it": "Record",
 }
 
@@ -40,6 +40,7 @@ func (h history) arguments(t *rapid.T, g *Graph) map[reflect.Type][]any {
 		devices = append(devices, dev(name).ID())
 	}
 	all = append(all, g.Space().Root(), RosterID{}, g.Roster().Follows, maxEndDate, true, false, 3, devices, []*Record(nil))
+	all = append(all, uint64(1), g.Space().Team(), seed("place"), []Place(nil))
 	all = append(all, func(RecordID) bool { return false }, func(identity.DeviceID) bool { return true })
 	draft, signer := (&author{t: t, history: h, g: g}).draft()
 	if r, err := draft.Sign(signer); err == nil && h.n.wellFormed(r) {

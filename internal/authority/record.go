@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/identity"
+	"harborline/internal/identity/memberlist"
 )
 
 // The rule sets that this package implements. Each gives the same answers as the one before
@@ -14,8 +15,10 @@ const (
 	Rules               = 1
 	RulesWithSuccession = 2
 	RulesWithPolicy     = 3
-	// LatestRules has been released like the others, so a new rule needs a new set.
-	LatestRules = 4
+	RulesWithRosters    = 4
+	RulesWithMembers    = 5
+	// LatestRules has not been released, so a new rule goes into it. The others never change.
+	LatestRules = 5
 )
 
 // Kind says what a record does.
@@ -30,14 +33,15 @@ const (
 	KindRevoke                     // cuts one grant
 	KindRemove                     // cuts a person's grants on a scope and below
 	KindRetire                     // cuts a device
-	KindSetting                    // sets the lease, which no rule depends on
+	KindSetting                    // sets the lease, which no rule depends on, or starts a rule set
 	KindHorizon                    // parts a scope's keys, which no rule depends on
 	KindSuccession                 // replaces the owners and the trustees
 	KindPolicy                     // lets the hosts replace each other
 	KindRoster                     // names all the hosts
+	KindFollow                     // says whose suspensions the hosts may bring in
 )
 
-var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting", "horizon", "succession", "policy", "roster"}
+var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting", "horizon", "succession", "policy", "roster", "follow"}
 
 // String returns the kind's name.
 func (k Kind) String() string { return nameOf(kindNames[:], k) }
@@ -99,6 +103,10 @@ type rareFields struct {
 	policy  *Policy
 	motion  *motionFields
 	roster  *rosterFields
+
+	basis      [32]byte
+	lifts      uint64
+	suspension *memberlist.Proof
 }
 
 func (r *Record) has(f idField) bool { return r.fields&(1<<f) != 0 }
@@ -204,7 +212,7 @@ func listIf[T ~[32]byte](r *Record, applies bool) []T {
 	return unpack[T](r.list())
 }
 
-// Rules returns the rule set that a genesis starts with.
+// Rules returns the rule set that a genesis or a setting starts.
 func (r *Record) Rules() uint64 { return r.extras().rules }
 
 // Lease returns the length that a setting gives the lease.

@@ -82,7 +82,7 @@ func TestOnlyARosterChangesTheHosts(t *testing.T) {
 	c.expectEverywhere("b c d", "b c d")
 	equal(t, "the requests wait", c.g.AwaitsRoster(grant) || c.g.AwaitsRoster(cut.ID()), false)
 	sameIDs(t, "Removal", c.g.Removal(dev("a").ID()), []RecordID{roster.ID()})
-	equal(t, "Rules", c.g.Rules(), LatestRules)
+	equal(t, "Rules", c.g.Rules(), RulesWithRosters)
 }
 
 func TestSignaturesOfTwoRoundsMakeNoRoster(t *testing.T) {

@@ -12,6 +12,7 @@ type Names struct {
 	Person func(identity.PersonID) string
 	Scope  func(ScopeID) string
 	Date   func(EndDate) string
+	Team   func(TeamID) string
 }
 
 // Text puts the explanation in a sentence or two.
@@ -68,7 +69,12 @@ func (x Grant) Text(n Names) string {
 	} else {
 		audience = "everyone in " + n.Scope(x.To.Scope)
 	}
-	if x.CanShare {
+	if x.Team != (TeamID{}) {
+		if sharing = " as a member of the team "; x.CanShare || x.Level == Admin {
+			sharing = " as a lead of the team "
+		}
+		sharing += n.Team(x.Team)
+	} else if x.CanShare {
 		sharing = " with the right to share it"
 	}
 	if x.Until != 0 {
@@ -81,6 +87,9 @@ func (x Grant) Text(n Names) string {
 func (c Cut) Text(n Names) string {
 	if c.Kind == KindRetire {
 		return "that ended when a device of " + n.Person(c.By) + " was retired"
+	}
+	if c.Suspended != (identity.PersonID{}) {
+		return "that ended when the keepers suspended " + n.Person(c.Suspended)
 	}
 	if c.Kind == KindSuccession {
 		return "that ended with a change of owners"

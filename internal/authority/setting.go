@@ -38,6 +38,10 @@ func (g *Graph) resolveSetting(r *Record, l links) (*setting, error) {
 
 // addSetting keeps only the settings that no other has in its past.
 func (g *Graph) addSetting(s *setting) {
+	if s.record.Raises() {
+		g.raises = append(g.raises, s.record)
+		return
+	}
 	replaces := func(old *setting) bool { return g.Covers([]RecordID{s.record.id}, old.record.id) }
 	g.settings = append(slices.DeleteFunc(g.settings, replaces), s)
 }

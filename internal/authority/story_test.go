@@ -13,6 +13,7 @@ import (
 	"github.com/rogpeppe/go-internal/txtar"
 
 	"harborline/internal/identity"
+	"harborline/internal/identity/memberlist"
 )
 
 // story is a space built from a text diagram. The head of testdata/stories.txtar
@@ -167,6 +168,12 @@ func (s *story) write(line, label, signerName, verb string, args []string) {
 	}
 }
 
+// listKeptBy returns a new copy of the list of members whose one keeper has a name.
+func listKeptBy(name string) *memberlist.List {
+	first := memberlist.Statement{Kind: memberlist.Charter, Under: seed(name), Keepers: []identity.PersonID{who(name)}}
+	return must(memberlist.New(must(memberlist.Sign(first, dev(name)))))
+}
+
 func (s *story) signer(name string) Signer {
 	if person, ok := strings.CutSuffix(name, "'s-key"); ok {
 		return recovery(person)
@@ -199,6 +206,17 @@ func (s *story) fill(d *Draft, label, verb string, args []string) []string {
 	case "remove":
 		d.Kind, d.Person, d.Scope = KindRemove, s.person(args[0]), s.scope(args[1])
 		return args[2:]
+	case "follow":
+		if d.Kind = KindFollow; args[0] != "nothing" {
+			d.Basis = new(listKeptBy(args[0]).ID())[:]
+		}
+	case "suspend":
+		list := listKeptBy(args[2])
+		for range must(strconv.Atoi(args[1])) {
+			must(list.Add(must(list.Suspend(who(args[0]), dev(args[2])))))
+		}
+		d.Kind, d.Person, d.Scope, d.Basis = KindRemove, s.person(args[0]), s.scope("/"), list.Prove(who(args[0]))
+		return args[3:]
 	case "retire":
 		d.Kind, d.Chain = KindRetire, s.device(args[0]).Chain()
 	case "enrol":
@@ -240,6 +258,10 @@ func (s *story) option(d *Draft, name, value, subject string) {
 	case "trustees":
 		need, names, _ := strings.Cut(value, ":")
 		d.Trustees = Quorum{s.crowd(names), must(strconv.Atoi(need))}
+	case "team":
+		d.Basis = new(seed(value))[:]
+	case "lifts":
+		d.Lifts = must(strconv.ParseUint(value, 10, 64))
 	case "agent":
 		d.Notice, d.Chain = new(must(recovery(subject).Retire(d.Chain, dev(value).ID()))), identity.Chain{}
 	default:
@@ -259,6 +281,8 @@ func (s *story) expect(line string, words []string) {
 		ok = len(s.g.Hosts()) == len(rest) && !slices.ContainsFunc(rest, func(name string) bool { return !s.g.IsHost(dev(name).ID()) })
 	case "policy":
 		ok = strconv.Itoa(s.g.Policy().Hosts) == rest[0]
+	case "follows":
+		ok = rest[0] == "nothing" && s.g.Following() == memberlist.ID{} || s.g.Following() == listKeptBy(rest[0]).ID()
 	case "removal":
 		ok = slices.Equal(s.g.Removal(dev(rest[0]).ID()), unpack[RecordID](pack(s.list(rest[1]))))
 	case "clean", "unclean":

@@ -279,10 +279,12 @@ func (g *Graph) Charters() (charters []Charter) {
 
 // Rules returns the rule set that the space's records need.
 func (g *Graph) Rules() int {
-	rules := int(g.At(0).Rules())
+	rules := int(max(g.At(0).Rules(), g.Raised()))
 	switch {
+	case len(g.following) > 0 || len(g.teams) > 0 || g.lifting:
+		return max(rules, RulesWithMembers)
 	case len(g.rosters.records) > 0 || g.confined || g.commenters:
-		return LatestRules
+		return max(rules, RulesWithRosters)
 	case g.HadPolicy():
 		return max(rules, RulesWithPolicy)
 	case len(g.terms) > 1:

@@ -26,6 +26,8 @@ func (r *Record) checkAlone() error {
 		return r.checkRetire()
 	case KindRoster:
 		return r.checkRoster()
+	case KindSetting:
+		return r.checkSetting()
 	default:
 		return nil
 	}
@@ -167,6 +169,9 @@ func (g *Graph) resolveGrant(r *Record, l links) (*grant, error) {
 	} else if by.via == nil && !by.owner || by.via != nil && !by.via.canIssue(on, r.level, r.has(fieldTarget)) {
 		return nil, malformed("a grant must come from an owner, or narrow a grant that may be passed on")
 	}
+	if !mayMark(by.via, r.Team()) {
+		return nil, malformed("a grant is marked with a team only by an admin, or through a grant of that team")
+	}
 	for i := range r.list().len() {
 		if c := lookup[cut](g, r.list().at(i)); c == nil || c.record.kind != KindRemove || c.record.Person() != r.Person() {
 			return nil, malformed("a grant overrides only removes of its audience")
@@ -228,6 +233,9 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	}
 	if c.scope, err = g.namedScope(l.scope); err != nil {
 		return nil, err
+	}
+	if r.Suspension() != nil {
+		return c, g.checkSuspension(c)
 	}
 	if c.via == nil && !c.owner && c.signer.person.id != r.Person() {
 		return nil, malformed("a remove needs a via unless an owner or that person signs it")

@@ -61,8 +61,8 @@ func decodeCard(raw []byte) (Card, error) {
 	if err := codec.Unmarshal(raw, &body); err != nil {
 		return Card{}, err
 	}
-	if len(body.Devices) > MaxCardDevices || len(body.Retirements) > MaxCardRetirements {
-		return Card{}, fmt.Errorf("more than %d devices or %d retirements", MaxCardDevices, MaxCardRetirements)
+	if len(body.Devices) > MaxCardDevices+CardSlack || len(body.Retirements) > MaxCardRetirements+CardSlack {
+		return Card{}, fmt.Errorf("more than %d devices or %d retirements", MaxCardDevices+CardSlack, MaxCardRetirements+CardSlack)
 	}
 	if len(body.Address) > MaxAddressLength || strings.ContainsFunc(body.Address, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return Card{}, errors.New("the address is not a host and port")
@@ -138,7 +138,7 @@ func (c Card) Live() []Chain { return slices.DeleteFunc(slices.Clone(c.Devices),
 // every device that none of them retires. other's address wins if it has one.
 // A card of another person adds nothing.
 //
-// Where the result would pass a card's limits, the entries nearest the person's
+// Where the result would pass a card's limits by more than [CardSlack], the entries nearest the person's
 // key stay, so a stolen device cannot crowd out the ones above it.
 func (c Card) Merge(other Card) Card {
 	if other.Person != c.Person {
@@ -155,8 +155,8 @@ func (c Card) Merge(other Card) Card {
 	devices := slices.DeleteFunc(slices.Concat(c.Devices, other.Devices), merged.Retired)
 	slices.SortFunc(devices, compareChains)
 	devices = slices.Compact(devices)
-	merged.Devices = devices[:min(len(devices), MaxCardDevices)]
-	merged.Retirements = trimNotices(merged.Retirements)
+	merged.Devices = devices[:min(len(devices), MaxCardDevices+CardSlack)]
+	merged.Retirements = trimNotices(merged.Retirements, MaxCardRetirements+CardSlack)
 	return merged
 }
 
@@ -169,18 +169,19 @@ func (c Card) Without(chain Chain) Card {
 // HasRoomFor reports whether the card can take a notice, and still retire all that it does.
 func (c Card) HasRoomFor(notice Retirement) bool {
 	merged := c.Merge(Card{Person: c.Person, Retirements: []Retirement{notice}})
+	merged.Retirements = trimNotices(merged.Retirements, max(MaxCardRetirements, len(c.Retirements)))
 	return merged.Retired(notice.chain) && !slices.ContainsFunc(c.Retirements, func(r Retirement) bool { return !merged.Retired(r.chain) })
 }
 
-// trimNotices fits sorted notices on a card. The first to go are those that add
+// trimNotices fits sorted notices into some places. The first to go are those that add
 // no retired key, which a retired device can mint without end.
-func trimNotices(notices []Retirement) []Retirement {
-	if len(notices) <= MaxCardRetirements {
+func trimNotices(notices []Retirement, places int) []Retirement {
+	if len(notices) <= places {
 		return notices
 	}
 	var kept Card
 	for _, notice := range notices {
-		if len(kept.Retirements) < MaxCardRetirements && !kept.Retired(notice.chain) {
+		if len(kept.Retirements) < places && !kept.Retired(notice.chain) {
 			kept.Retirements = append(kept.Retirements, notice)
 		}
 	}

@@ -174,7 +174,7 @@ func TestBadCardsAreRefused(t *testing.T) {
 		"cut short":              fullCard().String()[:200],
 		"lists another person's": Card{Person: person, Devices: []Chain{other.Chain()}}.String(),
 		"retires another":        Card{Person: person, Retirements: []Retirement{must(other.Retire(other.Chain()))}}.String(),
-		"more than":              Card{Person: person, Devices: make([]Chain, MaxCardDevices+1)}.String(),
+		"more than":              Card{Person: person, Devices: make([]Chain, MaxCardDevices+CardSlack+1)}.String(),
 		"host and port":          Card{Person: person, Address: "host\x1b[2J:1"}.String(),
 	} {
 		if _, err := ParseCard(text); !errors.Is(err, ErrCard) || !strings.Contains(err.Error(), mentions) {
@@ -194,7 +194,7 @@ func TestAnOldCardCannotBringBackARetiredDevice(t *testing.T) {
 
 func TestAStolenDeviceCannotCrowdOutOtherNotices(t *testing.T) {
 	flood := Card{Person: ann.Person()}
-	for i := range byte(MaxCardRetirements) {
+	for i := range byte(MaxCardRetirements + CardSlack) {
 		flood.Retirements = append(flood.Retirements, must(tablet.Retire(tablet.Chain(), DeviceID{i})))
 	}
 	merged := flood.Merge(Card{Person: ann.Person(), Retirements: []Retirement{must(laptop.Retire(phone.Chain()))}})

@@ -7,10 +7,12 @@ const (
 	MaxPasses = 64
 	// MaxAgents is the most devices that one retirement notice may name.
 	MaxAgents = 32
-	// MaxCardDevices is the most devices on a card.
+	// MaxCardDevices is the most devices that may be put on a card.
 	MaxCardDevices = 64
-	// MaxCardRetirements is the most retirement notices on a card.
+	// MaxCardRetirements is the most retirement notices that may be put on a card.
 	MaxCardRetirements = 128
+	// CardSlack is how many more of each a merged card holds, since devices that are apart may each take the last place.
+	CardSlack = 16
 	// MaxAddressLength is the longest address on a card, in bytes.
 	MaxAddressLength = 300
 )

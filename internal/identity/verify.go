@@ -1,13 +1,13 @@
 package identity
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
 
 	"harborline/internal/base/cost"
+	"harborline/internal/base/sigcheck"
 )
 
 // ErrSignature reports a signature that does not verify.
@@ -18,11 +18,11 @@ func Verify(key DeviceID, domain string, msg []byte, sig [64]byte) bool {
 	cost.Verifying.Count()
 	message := signed(domain, msg)
 	if verifiedSignatures == nil {
-		return ed25519.Verify(key[:], message, sig[:])
+		return sigcheck.Verify(key, message, sig)
 	}
 	h := cachedHash(sha256.Sum256(slices.Concat(key[:], sig[:], message)))
 	if cache := &verifiedSignatures[h[len(h)-1]]; !cache.has(h) {
-		if !ed25519.Verify(key[:], message, sig[:]) {
+		if !sigcheck.Verify(key, message, sig) {
 			return false
 		}
 		cache.add(h)

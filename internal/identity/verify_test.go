@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"harborline/internal/base/sigcheck"
 )
 
 // The cases come from experiments/signatures. Each must keep the verdict that peers have always
@@ -23,6 +25,9 @@ func TestEdgeCasesKeepTheirVerdicts(t *testing.T) {
 		key, sig := DeviceID(must(hex.DecodeString(f[2]))), [64]byte(must(hex.DecodeString(f[3])))
 		if got := Verify(key, "edge", msg, sig); got != want {
 			t.Errorf("%s: Verify says %v", lines.Text(), got)
+		}
+		if got := sigcheck.Expand(key).Verify(signed("edge", msg), sig); got != want {
+			t.Errorf("%s: an expanded key says %v", lines.Text(), got)
 		}
 		verdicts[want]++
 	}

@@ -31,6 +31,11 @@ type colleagues struct {
 
 func newColleagues(t *testing.T) *colleagues {
 	t.Parallel()
+	return colleaguesIn(t)
+}
+
+// colleaguesIn is newColleagues for a test in virtual time.
+func colleaguesIn(t *testing.T) *colleagues {
 	c := &colleagues{T: t, host: testnet.Community(t, 1)[0]}
 	c.ana, c.ben, c.cat = testnet.Device(t, "Ana", c.host), testnet.Device(t, "Ben", c.host), testnet.Device(t, "Cat", c.host)
 	newSpace(t, c.ana, "news", c.host)

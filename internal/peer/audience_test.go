@@ -60,6 +60,11 @@ type paper struct {
 
 func newPaper(t *testing.T) paper {
 	t.Parallel()
+	return paperIn(t)
+}
+
+// paperIn is newPaper for a test in virtual time.
+func paperIn(t *testing.T) paper {
 	host := testnet.Community(t, 1)[0]
 	n := paper{t, host, testnet.Device(t, "Editor", host), testnet.Device(t, "Reporter", host), testnet.Device(t, "Intern", host)}
 	must(n.editor.CreateSpace(t.Context(), client.SpaceRequest{Name: "paper", Hosts: []string{host.Self.Card}}))(t)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/content/vault"
 	"harborline/tools/testnet"
 )
 
@@ -55,4 +56,27 @@ func TestANameThatWasChangedBeforeAMoveToMoreReadersIsBlankedThere(t *testing.T)
 			n.ana.AwaitText("news/ready:"+want, draft)
 		})
 	}
+}
+
+func TestADeclineThatOvertakesTheCarryingOfItsEditLeavesNoBlank(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		n := colleaguesIn(t)
+		n.withGroups("ready")
+		n.ana.Share(testnet.Device(t, "Dan", n.host), "news/ready", client.Read)
+		n.ana.Write("news:marabel.md", draft, client.Saved)
+		n.ben.AwaitText("news:marabel.md", draft)
+		old := located(t, n.ben, "news:marabel.md")
+		whileOffline(n.ben, func() {
+			must(n.ben.Move(t.Context(), testnet.Doc("news:marabel.md"), testnet.Doc("news:clerk.md"), local))(t)
+		})
+		hand{T: t, p: n.ana, wait: client.Saved, at: "news:marabel.md"}.do("mv news/ready:marabel.md")
+		n.ben.Start().AwaitText("news/ready:[...].md", draft)
+
+		settler := n.ben.Running.Documents.Settler()
+		must(0, settler.Follow(t.Context(), old.Scope, old.Resource, func(edit vault.Entry) bool {
+			must(settler.Decline(t.Context(), old.Scope, old.Resource, edit.Version))(t)
+			return true
+		}))(t)
+		must(n.ben.Stat(t.Context(), testnet.Doc("news/ready:marabel.md")))(t)
+	})
 }

@@ -75,11 +75,7 @@ func (c Combined) Scopes(space string) ([]schema.Scope, error) {
 	scopes := []schema.Scope{}
 	for _, described := range c.Spaces() {
 		id, _ := authority.ParseSpaceID(described.Space) // Spaces wrote it
-		some, err := c.holder(id).Spaces.Scopes(described.Space)
-		if err != nil {
-			return nil, err
-		}
-		scopes = append(scopes, some...)
+		scopes = append(scopes, c.holder(id).catalog.DescribeScopes(id)...)
 	}
 	return scopes, nil
 }
@@ -126,6 +122,7 @@ func (c Combined) Status(ctx context.Context) schema.Status {
 	for _, q := range c.Aliases.running() {
 		part := q.Status.Report(ctx)
 		out.Spaces = append(out.Spaces, part.Spaces...)
+		out.Outdated = append(out.Outdated, part.Outdated...)
 		out.BytesSent += part.BytesSent
 		out.BytesReceived += part.BytesReceived
 		out.StoreBytes += part.StoreBytes
@@ -135,6 +132,10 @@ func (c Combined) Status(ctx context.Context) schema.Status {
 		}
 	}
 	slices.SortStableFunc(out.Spaces, func(a, b schema.SpaceStatus) int { return cmp.Compare(a.Name, b.Name) })
+	if r := c.Releases.Describe(); r.Available {
+		out.Available = r.Latest
+	}
+	out.Outdated = slices.Compact(slices.Sorted(slices.Values(out.Outdated)))
 	out.Problems = slices.Concat(out.Problems, c.Aliases.problems(), c.ownList.Problems(), c.storeProblems(), c.guardProblems(), c.unfinishedMoves(), unsaved.In(c.home).Problems())
 	return out
 }

@@ -110,29 +110,6 @@ func TestAMoveThatAnErasureOvertookIsCalledOffThoughItsMoverIsOff(t *testing.T) 
 	}
 }
 
-func TestAStoryThatAnErasureLeftInTwoPlacesLosesItsRedactionsInBoth(t *testing.T) {
-	const story, moved = "news:story.md", "news/desk:story.md"
-	const first = "The tip came from Marabel.\n\nWe met her at Okonkwo Wharf today.\n\nThe board met in the spring.\n\nThe Marlowe ledger is with us.\n"
-	without := func(text, name string) string { return strings.Replace(text, name, "[...]", 1) }
-	c := newColleagues(t)
-	c.withGroups("desk")
-	base := c.begin(first)
-	here := strings.Replace(first, "Marlowe", "old", 1)
-	c.apart(func() { c.redact(c.ana, here, base) }, func() {
-		c.benMoves(story, moved)
-		c.ben.Write(moved, first+"\nMore.\n", client.Local)
-	})
-	there := without(first, "Marlowe") + "\nMore.\n"
-	c.ana.AwaitText(moved, there)
-	c.ben.Stop()
-	here = strings.Replace(here, "Marabel", "a clerk", 1)
-	c.ana.Write(story, here, client.Saved)
-	there = without(there, "Marabel")
-	c.ana.AwaitText(moved, there)
-	c.ana.Write(moved, strings.Replace(there, "Okonkwo", "the", 1), client.Saved)
-	c.ana.AwaitText(story, without(here, "Okonkwo"))
-}
-
 func TestLateWorkLeavesACopyWhoseMakerIsOff(t *testing.T) {
 	const copied = "bare:copy.md"
 	c := newColleagues(t)

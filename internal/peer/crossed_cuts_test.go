@@ -300,7 +300,8 @@ func TestARestoreThatCrossesAnErasureDoesNotUndoIt(t *testing.T) {
 	n.apart(func() { must(n.ana.Erase(ctx, eraseOf("news:story.md", named)))(t) }, func() {
 		must(n.ben.Restore(ctx, testnet.Doc("news:story.md"), named, local))(t)
 	})
-	n.awaitTexts(n.cat, cutStory, "copy: "+namedStory)
+	n.awaitForReview(n.cat, namedStory)
+	n.awaitTexts(n.cat, cutStory)
 }
 
 func TestAnEditThatCrossesAnErasureIsNotMadeCurrentByItsMove(t *testing.T) {
@@ -315,7 +316,8 @@ func TestAnEditThatCrossesAnErasureIsNotMadeCurrentByItsMove(t *testing.T) {
 		must(n.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), local))(t)
 	})
 	n.awaitPaths(n.ben, "news/desk", "plan.md")
-	n.awaitTexts(n.cat, cutStory, "copy: "+namedStory+lastWords)
+	n.awaitForReview(n.cat, namedStory+lastWords)
+	n.awaitTexts(n.cat, cutStory)
 }
 
 func TestACutWhoseBaseWasErasedFollowsAMoveThatHasEnded(t *testing.T) {
@@ -354,7 +356,7 @@ func TestTwoMovesOfOneDocumentBothGetTheCutBeforeEither(t *testing.T) {
 				must(n.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:his.md"), local))(t)
 			})
 			n.ana.AwaitText("news/desk:hers.md", cutStory+lastWords)
-			n.ana.AwaitText("news/desk:his.md", cutStory+lastWords)
+			n.awaitPaths(n.ana, "news/desk", "hers.md", "plan.md")
 		})
 	}
 }

@@ -186,7 +186,7 @@ func TestAPendingErasureOutlastsItsDevicesKey(t *testing.T) {
 	}
 }
 
-func TestErasingOneOfTwoMovesThatWereMadeApartNamesTheOther(t *testing.T) {
+func TestErasingAStoryThatWasMovedTwiceApartErasesBothCopies(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	c.withGroups("desk", "legal")
 	c.apart(func() {
@@ -194,15 +194,16 @@ func TestErasingOneOfTwoMovesThatWereMadeApartNamesTheOther(t *testing.T) {
 	}, func() {
 		must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmed))(t)
 	})
-	c.ana.AwaitText("news/desk:story.md", draft)
-	until(t, "both ends to reach Ana", func() bool {
-		return len(must(c.ana.Log(ctx, client.Doc{Scope: "news", Resource: c.story.Resource}))(t)) == 3
+	until(t, "his copy to give way", func() bool {
+		told, _ := c.ana.Erase(ctx, client.EraseRequest{Doc: testnet.Doc("news/legal:story.md"), DryRun: true})
+		return len(told.MovedFrom) == 2
 	})
-	for _, place := range []string{"news/desk", "news/legal"} {
-		if told := must(c.ana.Erase(ctx, client.EraseRequest{Doc: testnet.Doc(place + ":story.md"), DryRun: true}))(t); len(told.Stays) != 1 {
-			t.Errorf("erasing it in %s names %q", place, told.Stays)
-		}
+	if told := must(c.ana.Erase(ctx, eraseOf("news/legal:story.md", "")))(t); len(told.MovedFrom) != 2 || len(told.Stays) != 0 {
+		t.Errorf("it is erased in %q too, and %q stays", told.MovedFrom, told.Stays)
 	}
+	until(t, "his copy to be erased", func() bool {
+		return client.CodeOf(errorOf(c.ben.Log(ctx, testnet.Doc("news/desk:story.md")))) == client.CodeNotFound
+	})
 }
 
 func TestAnAdminWhoCameAfterAMoveErasesTheHistoryAtTheOldPlace(t *testing.T) {

@@ -327,7 +327,7 @@ func TestADraftThatWasReplacedNoLongerWithdrawsTheStory(t *testing.T) {
 			}
 			n.reporter.Write("paper:after.md", "After.", client.Replicated)
 			n.editor.AwaitText("paper:after.md", "After.")
-			must(n.editor.Running.Publishing.WithdrawDue(ctx, located(t, n.editor, "paper:after.md").Scope.Space))(t)
+			must(n.editor.Running.Publishing.WithdrawDue(ctx, located(t, n.editor, "paper:after.md").Scope.Space, nil))(t)
 			n.editor.AwaitText("paper/@public:port.md", "The story.")
 			n.serves(link, "The story.")
 		})

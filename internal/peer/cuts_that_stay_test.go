@@ -15,10 +15,10 @@ func wantNameStays(t *testing.T, text string, names ...string) {
 			return
 		}
 	}
-	t.Errorf("it reads %q, so this is fixed: make it an ordinary test, and take it out of the known issues in the README", text)
+	t.Errorf("it reads %q, so this is fixed: make it an ordinary test, and take it out of limits.md", text)
 }
 
-func TestKnownIssueAFileThatCannotBeBlankedKeepsOneOfTwoCutNames(t *testing.T) {
+func TestLimitAFileThatCannotBeBlankedKeepsOneOfTwoCutNames(t *testing.T) {
 	const doc, table = "news:bills.csv", "bill,note\n1,seen by Petrov and by Quill\n"
 	n := newColleagues(t)
 	n.ana.Write(doc, table, client.Saved)

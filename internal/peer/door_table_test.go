@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,12 +175,25 @@ func (n *leaving) missing(way wayOut, others func()) {
 	n.editor.Start()
 }
 
+// writeLast writes behind all that the editor's device has to send. A write is refused while a job meets damage in its space,
+// so this also waits for the repair.
+func (n *leaving) writeLast(doc, text string) {
+	until(n.T, "the damage to be repaired", func() bool {
+		_, err := n.editor.Put(n.Context(), testnet.Doc(doc), strings.NewReader(text), client.WriteOptions{Wait: client.Replicated, Timeout: testnet.Patience})
+		if client.CodeOf(err) == client.CodeDamaged {
+			return false
+		}
+		must(0, err)(n.T)
+		return !slices.ContainsFunc(must(n.editor.Status(n.Context()))(n.T).Spaces, func(s client.SpaceStatus) bool { return len(s.Damaged) > 0 })
+	})
+}
+
 // reachesIntern reports whether the intern can read a word anywhere, once the editor's device has caught up and sent all that it will.
 func (n *leaving) reachesIntern(word string) (found bool) {
 	ctx := n.Context()
 	for _, scope := range n.scopes {
 		if scope == "paper" || scope == "paper/probe" {
-			n.editor.Write(scope+":last.md", "Last.", client.Replicated)
+			n.writeLast(scope+":last.md", "Last.")
 			n.intern.AwaitText(scope+":last.md", "Last.")
 		} else {
 			until(n.T, "the guest's copy", func() bool {
@@ -211,7 +225,7 @@ func (n *leaving) reachesIntern(word string) (found bool) {
 		}
 		return true
 	})
-	n.editor.Write("paper:back.md", "Back.", client.Replicated)
+	n.writeLast("paper:back.md", "Back.")
 	n.serves(n.publish("paper:back.md").Link, "Back.")
 	if followed, err := n.intern.Follow(ctx, n.link); err == nil && !followed.Withdrawn {
 		content := must(n.intern.GetFollowed(ctx, followed.Resource))(n.T)

@@ -1,24 +1,20 @@
 package peer_test
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"harborline/client"
 	"harborline/tools/testnet"
 )
 
-func TestARedactionReachesADraggedFileThatCrossedAMove(t *testing.T) {
-	const story, dragged, moved = "news:story.md", "news/desk:story.md", "news/legal:story.md"
+func TestADragThatCrossedAMoveAndARedactionIsCalledOff(t *testing.T) {
+	const story, moved = "news:story.md", "news/legal:story.md"
 	c := newColleagues(t)
-	for group, mover := range map[string]*testnet.Peer{"news/desk": c.ben, "news/legal": c.cat} {
-		must(c.ana.CreateGroup(t.Context(), group))(t)
-		c.ana.Share(mover, group, client.Write)
-		c.ana.Write(group+":welcome", "hello", client.Saved)
-		mover.AwaitText(group+":welcome", "hello")
-	}
+	c.withMovers()
 	c.begin(tipNamed)
 	from, to := syncedFile(t, c.ben, "news", "story.md"), filepath.Join(filepath.Dir(syncedFile(t, c.ben, "news/desk", "welcome")), "story.md")
 	c.host.Stop()
@@ -33,8 +29,7 @@ func TestARedactionReachesADraggedFileThatCrossedAMove(t *testing.T) {
 	c.cat.Write(moved, tipCut, client.Saved)
 	c.ben.Start()
 	c.ana.Start()
-	until(t, "the dragged file to lose the name", func() bool {
-		text, _ := c.ana.ReadAll(t.Context(), testnet.Doc(dragged), "") // It may not have come yet.
-		return slices.Contains([]string{tipBlanked, tipCut}, string(text))
-	})
+	awaitProblem(c.ben, `your move of "story.md"`)
+	c.awaitStories(c.ana, stories{moved: tipCut})
+	until(t, "the dragged file to go", func() bool { return errors.Is(errorOf(os.Stat(to)), fs.ErrNotExist) })
 }

@@ -83,3 +83,44 @@ func TestAWaitingPublicationKeepsNoNameOfAnErasedStory(t *testing.T) {
 		})
 	})
 }
+
+func TestAnUpdateThatAnEarlierReleaseSignedAsItsLinkDiedGoesThroughTheDoor(t *testing.T) {
+	for name, want := range map[string]string{"nobody changes the story": "Ines told us.", "a colleague redacts": "", "it had been saved": "Ines told us."} {
+		t.Run(name, func(t *testing.T) {
+			n, wire := twoPublishers(t), &dyingLink{}
+			n.reporter.Stop()
+			n.reporter.Config.Network = wire
+			n.reporter.Start()
+			link, resume := n.publishForBoth("story.md", "First."), func() {}
+			var away []*testnet.Peer // or they could take the update once the host has gone
+			if name != "it had been saved" {
+				away = []*testnet.Peer{n.editor, n.intern}
+				for _, p := range away {
+					p.Stop()
+				}
+				resume = wire.die()
+			}
+			update := n.updateUnchecked("Ines told us.")
+			if name == "it had been saved" {
+				n.reporter.Write("paper:after.md", "After.", client.Replicated)
+				n.serves(link, want)
+			}
+			n.host.Stop()
+			resume()
+			n.reporter.Stop()
+			for _, p := range append([]*testnet.Peer{n.host}, away...) {
+				p.Start()
+			}
+			if name != "nobody changes the story" {
+				n.editor.Write("paper:story.md", "A clerk told us.", client.Saved)
+			}
+			if n.reporterReturns(); want == "" {
+				n.reporter.AwaitStatus("to tell of the update", toldOfDroppedPublication)
+			}
+			n.serves(link, want)
+			if held := n.host.Running.Publishing.Node.Reader.Holds(located(t, n.editor, "paper:story.md").Scope.Space, update); held != (name == "it had been saved") {
+				t.Errorf("the host has the unchecked update: %t", held)
+			}
+		})
+	}
+}

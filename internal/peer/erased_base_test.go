@@ -97,10 +97,30 @@ func TestACutFollowsAMoveThoughItsBaseWasErased(t *testing.T) {
 				}
 				base := n.begin(twoSources)
 				n.apart(func() { c.ana(n, base) }, func() { c.ben(n, base) })
+				if name == "it is moved and edited offline" { // The story stays where it was, and his edit waits.
+					review(t, n.ana, n.awaitHeld(there, strings.Replace(twoSources, "okonkwo", "[...]", 1)+"\nMore.\n"), true)
+				}
+				if to == "wide" && name == "the eraser moves it" { // Only Ben's device has the base, and he may not write there.
+					n.wantAskedAndClosed(there, withoutPilot, "okonkwo")
+					return
+				}
 				n.awaitWithout(n.ana, there, c.gone...)
 			})
 		}
 	}
+}
+
+// wantAskedAndClosed checks that a document keeps its text, asks about a word, and is closed to someone who is let in afterwards.
+func (c *colleagues) wantAskedAndClosed(doc, text, word string) {
+	c.Helper()
+	if asked := c.awaitQuestion(c.ana, doc); !asked.Holds || !slices.Contains(asked.Words, word) {
+		c.Errorf("the writers are asked %+v", asked)
+	}
+	wantText(c.T, c.ana, doc, text)
+	dan := testnet.Device(c.T, "Dan", c.host)
+	grant := client.GrantRequest{Scope: testnet.Doc(doc).Scope, Who: dan.Self.Card, Level: client.Read, NoHistory: true}
+	must(dan.Join(c.Context(), must(c.ana.Grant(c.Context(), grant))(c.T).Link))(c.T)
+	c.wantClosedTo(dan, doc)
 }
 
 // newAdmins makes Ben an admin.
@@ -124,16 +144,17 @@ func TestAcceptingACutDoesNotReviveTheErasedTextThatWasDeleted(t *testing.T) {
 func TestAGuestsEditWithoutItsBaseSwallowsNoOtherThatCrossedTheErasure(t *testing.T) {
 	const story, his, guests = "news:story.md", twoSources + "\nA scoop.\n", twoSources + "\nIn May.\n"
 	for name, c := range map[string]struct {
-		ben  func(*colleagues) client.Written
-		want []string
+		ben func(*colleagues) client.Written
+		// want is listed, and waiting waits for review.
+		want, waiting []string
 	}{
 		"an edit": {
 			func(n *colleagues) client.Written { return n.ben.Write(story, his, client.Local) },
-			[]string{withoutPilot, "copy: " + his, "copy: " + guests},
+			[]string{withoutPilot}, []string{his, guests},
 		},
 		"a deletion": {func(n *colleagues) client.Written {
 			return must(n.ben.Remove(n.Context(), testnet.Doc(story), local))(n.T)
-		}, nil},
+		}, nil, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newColleagues(t)
@@ -153,6 +174,7 @@ func TestAGuestsEditWithoutItsBaseSwallowsNoOtherThatCrossedTheErasure(t *testin
 			must(n.ana.Running.Documents.Vault.Put(t.Context(), at.Scope, write, strings.NewReader(guests)))(t)
 			must(0, n.ana.Running.Documents.Settler().JoinDue(t.Context(), at.Doc()))(t)
 			n.awaitTexts(n.ana, c.want...)
+			n.awaitForReview(n.ana, c.waiting...)
 		})
 	}
 }
@@ -180,13 +202,12 @@ func TestALateDeletionReachesBothOfTwoRivalMoves(t *testing.T) {
 	whileOffline(n.cat, func() { must(n.cat.Remove(t.Context(), testnet.Doc(story), local))(t) })
 	whileOffline(n.ben, func() { n.benMoves(story, two) })
 	must(n.ana.Move(t.Context(), testnet.Doc(story), testnet.Doc(one), agreed))(t)
-	at := located(t, n.ben.Start(), two)
+	n.ben.Start()
 	until(t, "the moves to meet", func() bool {
 		original := vault.Doc{Scope: must(n.ana.Running.Names.Scope("news"))(t), Resource: must(item.ParseResourceID(n.story.Resource))(t)}
-		_, ended := n.ana.Running.Documents.Settler().EndsOf(original)[at.Resource]
-		return ended
+		return len(n.ana.Running.Documents.Settler().EndsOf(original)) == 2
 	})
-	n.ana.AwaitText(two, draft)
+	n.ana.AwaitText(one, draft)
 	n.cat.Start()
 	for _, doc := range []string{one, two} {
 		until(t, doc+" to go", func() bool {

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"net/netip"
+
 	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -25,3 +27,6 @@ func (p *Peer) HasNotesOf(other *Peer) bool {
 	}
 	return true
 }
+
+// SetInterfaceIPs has a peer take these for its machine's addresses.
+func (c *Config) SetInterfaceIPs(ips func() []netip.Addr) { c.interfaceIPs = ips }

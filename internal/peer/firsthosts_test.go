@@ -7,6 +7,7 @@ import (
 	"harborline/client"
 	"harborline/internal/app/local/links"
 	"harborline/internal/app/local/ownlist"
+	"harborline/internal/net/wire"
 	"harborline/tools/testnet"
 )
 
@@ -76,6 +77,28 @@ func TestAnOfflineRetirementLeavesASpacesFirstHosts(t *testing.T) {
 			d.desktop.Write("desk:more", "news", client.Replicated)
 		})
 	}
+}
+
+func TestAFirstHostIsReportedOnlyOnceARetirementWouldKeepIt(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		d := newHostlessDesk(t)
+		d.desktop.Stop()
+		must(d.laptop.CreateSpace(t.Context(), client.SpaceRequest{Name: "other", NoHosts: true}))(t)
+		must(d.laptop.AddHost(t.Context(), "desk", d.host.Self.Card))(t)
+		d.laptop.Stop()
+		network := new(testnet.Network)
+		defer network.Silence(wire.Mesh)()
+		d.laptop.Config.Network = network
+		_, err := d.laptop.Start().AddHost(t.Context(), "other", d.host.Self.Card)
+		wantCode(t, err, client.CodeTimeout)
+
+		d.retireOffline("desk")
+		d.host.Start()
+		until(t, "the retirement to be signed", func() bool { return !d.isPutOff() })
+		if hosts := must(d.desktop.Hosts(t.Context(), "desk"))(t); len(hosts) != 1 || hosts[0].Leaving {
+			t.Errorf("the hosts are %+v", hosts)
+		}
+	})
 }
 
 func TestAnOfflineRetirementIsSignedOnceNoHostsAreFound(t *testing.T) {

@@ -70,7 +70,9 @@ func TestAGuestsEditOfAnErasedVersionBringsNothingBack(t *testing.T) {
 	must(s.editor.Erase(t.Context(), eraseOf(storyDoc, erased)))(t)
 	s.gus.Config.NoSettling = true // His device would merge it before it left.
 	s.gus.Start()
-	s.awaitConflictCopy(t, his)
+	team := &colleagues{T: t}
+	team.awaitForReview(s.editor, his)
+	team.awaitPaths(s.editor, "paper", "port/story.md", "secret-plan.md")
 	s.gus.AwaitText(s.copy, cut)
 	s.reporter.AwaitText(storyDoc, cut)
 	for _, v := range must(s.editor.Log(t.Context(), testnet.Doc(storyDoc)))(t) {

@@ -63,18 +63,21 @@ func (c Combined) toReview(ctx context.Context) (list []schema.ToReview, _ error
 			} else if cuts, err := q.Access.LateCuts(space.String()); err != nil {
 				return nil, err
 			} else if len(cuts) > 0 {
-				add("late list "+schema.Names(nil).Of(space.String()), "Someone changed access to %q after their removal", q.catalog.ScopePath(catalog.RootOf(space)))
+				add("inbox late list "+schema.Names(nil).Of(space.String()), "Someone changed access to %q after their removal", q.catalog.ScopePath(catalog.RootOf(space)))
 			}
 		}
 	}
+	for _, q := range c.Members.Show().Questions {
+		add("members", "%s", q.Text)
+	}
 	for _, n := range c.Joining.Notices() {
-		add("notice list", "Someone who is no contact invites you to %q", cmp.Or(n.SpaceName, n.Space))
+		add("inbox notice list", "Someone who is no contact invites you to %q", cmp.Or(n.SpaceName, n.Space))
 	}
 	setAside, err := c.SetAside("")
 	for _, v := range setAside {
 		if q, unknown := c.For(v.Scope); unknown == nil {
 			if scope, _ := q.Names.Describe(v.Scope); scope.Level == schema.Write || scope.Level == schema.Admin { // one that was just lost has no level
-				add("set-aside list", "%q has a change that was set aside", v.Path)
+				add("inbox set-aside list", "%q has a change that was set aside", v.Path)
 			}
 		}
 	}
@@ -87,7 +90,7 @@ func (c Combined) toReview(ctx context.Context) (list []schema.ToReview, _ error
 	}
 	files, unlisted := unsaved.In(c.home).List()
 	for _, f := range files {
-		add("unsaved", "%q was not yet saved when you lost access", f.Name)
+		add("inbox unsaved", "%q was not yet saved when you lost access", f.Name)
 	}
 	questions, unasked := c.questionsToReview(ctx)
 	return slices.Compact(append(list, questions...)), cmp.Or(err, unlisted, unasked)

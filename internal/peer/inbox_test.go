@@ -116,7 +116,7 @@ func TestAnErasureOrALossOfAccessEmptiesTheInbox(t *testing.T) {
 	}, func() {
 		c.ben.Write("news:story.md", "Too late.", client.Local)
 	})
-	for p, command := range map[*testnet.Peer]string{c.ben: "harborline unsaved", c.ana: "harborline set-aside list"} {
+	for p, command := range map[*testnet.Peer]string{c.ben: "harborline inbox unsaved", c.ana: "harborline inbox set-aside list"} {
 		until(t, "something to review", func() bool {
 			return slices.ContainsFunc(awaitInbox(t, p).ToReview, func(r client.ToReview) bool { return r.Command == command })
 		})

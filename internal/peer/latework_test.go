@@ -10,6 +10,44 @@ import (
 	"harborline/tools/testnet"
 )
 
+func TestABundleMakesNoLateWordsCurrentOnAReadersDevice(t *testing.T) {
+	testnet.Virtual(t, testABundleMakesNoLateWordsCurrentOnAReadersDevice)
+}
+
+func testABundleMakesNoLateWordsCurrentOnAReadersDevice(t *testing.T) {
+	ada, ben := pair(t)
+	cat, dan, doc := testnet.Device(t, "Cat"), testnet.Device(t, "Dan"), "Courier:story.md"
+	ada.Write(doc, draft, client.Local)
+	ada.Share(cat, "Courier", client.Write)
+	ada.Share(dan, "Courier", client.Read)
+	cat.AwaitText(doc, draft)
+	dan.AwaitText(doc, draft)
+	ben.Start().AwaitText(doc, draft)
+	ben.Stop()
+	cat.Stop()
+	must(ada.Revoke(t.Context(), client.RevokeRequest{Who: cat.Self.Card, Scope: "Courier"}))(t)
+	ada.Stop()
+	dan.Stop()
+
+	cat.Start().Write(doc, anasEdit, client.Local)
+	file := bundleFor(t, cat, ben)
+	cat.Stop()
+	takeBundle(t, ben.Start(), file)
+	ben.AwaitText(doc, anasEdit)
+	ben.Write(doc, bothEdit, client.Local)
+	file = bundleFor(t, ben, dan)
+	ben.Stop()
+
+	takeBundle(t, dan.Start(), file)
+	for range 2 {
+		if text, err := dan.ReadAll(t.Context(), testnet.Doc(doc), ""); err == nil || !strings.Contains(err.Error(), "disputed") {
+			t.Errorf("the story reads %q: %v", text, err)
+		}
+		dan.Stop()
+		dan.Start()
+	}
+}
+
 func TestABundleMakesNoLateWordsCurrentOnTheRemoversDevice(t *testing.T) {
 	t.Parallel()
 	ada, ben := pair(t)
@@ -67,4 +105,16 @@ func TestEveryChangeThatColleaguesBuiltOnALateEditIsInTheCurrentText(t *testing.
 	review(t, c.ana, c.awaitSetAside(late.Version), false)
 	c.awaitReview(c.ana, 0)
 	c.ana.AwaitText(doc, want)
+}
+
+func TestANameThatIsOnlyLikeALateOneDisputesNothing(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		const doc, late, his = "news:story.md", "\nAsk for Robin.\n", "\nIt sailed to Rome.\n"
+		c := colleaguesIn(t)
+		c.lateWriteReachesBen(doc, draft+late, func() { c.ben.Write(doc, draft+late+his, client.Local) })
+		c.ana.AwaitText(doc, draft+his)
+		if q := c.awaitQuestion(c.ana, doc); !q.Holds {
+			t.Errorf("the question is %+v", q)
+		}
+	})
 }

@@ -17,6 +17,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
+	"harborline/internal/sync/item"
 	"harborline/schema"
 )
 
@@ -35,6 +36,7 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 	s.Advertise = orOff(c.Advertise, s.Advertise)
 	s.Metrics = orOff(c.Metrics, s.Metrics)
 	s.Gateway = orOff(c.Gateway, s.Gateway)
+	s.GatewayForAll = *cmp.Or(c.GatewayForAll, &s.GatewayForAll)
 	var err, other error
 	s.Proxy, err = numericProxy(orOff(c.Proxy, s.Proxy))
 	if s.SourceProxy, other = numericProxy(orOff(c.SourceProxy, s.SourceProxy)); err != nil || other != nil {
@@ -276,6 +278,14 @@ func (p *Peer) announceMoves(ctx context.Context) {
 
 // MetricsAddress returns the TCP address for metrics and health, or "" if there is none.
 func (p *Peer) MetricsAddress() string { return p.home.Settings.Get().Metrics }
+
+// IsGatewayForAll reports whether the gateway also serves the public documents that others host.
+func (p *Peer) IsGatewayForAll() bool { return p.home.Settings.Get().GatewayForAll }
+
+// HasDropped reports whether the operator has stopped serving a public page.
+func (p *Peer) HasDropped(page item.ResourceID) bool {
+	return p.home.Settings.Get().DroppedIDs()[[32]byte(page)]
+}
 
 // GatewayAddress returns the TCP address of the HTTP gateway, or "" if it is off.
 func (p *Peer) GatewayAddress() string { return p.home.Settings.Get().Gateway }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"harborline/internal/app/local/input"
+	"harborline/internal/app/local/ownlist"
 	"harborline/internal/app/lookup/awaitsync"
 	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/app/people/invitations"
@@ -37,6 +38,9 @@ Then delete the folder that you use now. LINK is:
 // admits the source. If ctx ends before the space is made, nothing is kept.
 func (as *Aliases) InviteSource(ctx context.Context, req schema.SourceRequest) (schema.Invitation, error) {
 	if req.Replace != "" {
+		if as.everyday.mesh.Published() && !as.guardsHaveSpread(ctx) {
+			return schema.Invitation{}, schema.Errorf(schema.CodeUnavailable, "nothing was changed: %s", guardsUnspread).WithHint("try again in a minute")
+		}
 		return as.replaceLink(req)
 	} else if req.From == "" {
 		return as.inviteListed(ctx, req)
@@ -82,8 +86,23 @@ func (as *Aliases) inviteListed(ctx context.Context, req schema.SourceRequest) (
 	if err == nil && !listed() {
 		return schema.Invitation{}, schema.Errorf(schema.CodeTimeout, "the source's space was made, but none of your home peers has heard of it, so its link is held back").
 			WithHint("once you are online, `harborline source invite --replace %.12s` gives one", out.Scope)
+	} else if err == nil && !as.guardsHaveSpread(ctx) {
+		return schema.Invitation{}, schema.Errorf(schema.CodeTimeout, "the source's space was made, but its link is held back: %s", guardsUnspread).
+			WithHint("in a minute, `harborline source invite --replace %.12s` gives one", out.Scope)
 	}
 	return out, err
+}
+
+const guardsUnspread = "one of your home peers has yet to hear which hosts your other computers must not call"
+
+// guardsHaveSpread waits until the person's other computers would learn of every guard from whichever home peer they ask.
+func (as *Aliases) guardsHaveSpread(ctx context.Context) (spread bool) {
+	p := as.everyday
+	if len(p.home.Settings.Get().Peers) == 0 || len(p.mesh.Card().Unconfined()) <= 1 || len(ownlist.Guarded(p.mesh)) == 0 {
+		return true
+	}
+	p.life.Poll(ctx, awaitsync.JoinWait, func() bool { spread = p.mesh.IsListSpread(p.life.Ctx); return spread })
+	return spread
 }
 
 // moveSource leaves the old space as it is, but for the note. The copies are durable before that is written.

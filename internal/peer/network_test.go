@@ -174,7 +174,7 @@ func testAnOperatorChoosesWhomToHostFor(t *testing.T) {
 			return slices.ContainsFunc(s.Spaces, func(s client.SpaceStatus) bool { return strings.Contains(strings.Join(s.Problems, ";"), words) })
 		}
 	}
-	newSpace(t, eve, "named", host)
+	refusedSpace(t, eve, "named", host)
 	eve.AwaitStatus("to be told of the refusal", hasProblem("does not accept"))
 
 	newSpace(t, ana, "desk")

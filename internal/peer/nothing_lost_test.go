@@ -6,10 +6,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"harborline/client"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 	"harborline/tools/testnet"
 )
 
@@ -44,6 +47,7 @@ type story struct {
 }
 
 type mixedText struct {
+	by            *testnet.Peer
 	doc           client.Doc
 	version, text string
 }
@@ -54,8 +58,6 @@ type mixedErasure struct {
 	doc     client.Doc
 	named   []string
 	refused bool
-	// texts are those of the named versions.
-	texts []string
 }
 
 type mix struct {
@@ -66,6 +68,8 @@ type mix struct {
 	stories       map[string]*story
 	texts         []mixedText
 	erasures      []*mixedErasure
+	// sent has, by its ID, a peer that got each item from another.
+	sent sync.Map
 }
 
 var mixedScopes = []string{"news", "news/desk"}
@@ -74,6 +78,9 @@ func newMix(t *testing.T, seed uint64) *mix {
 	m := &mix{T: t, random: rand.New(rand.NewPCG(seed, 0)), hosts: testnet.Community(t, 3), stories: map[string]*story{}}
 	for _, name := range []string{"Ana", "Ben", "Cat"} {
 		m.people = append(m.people, testnet.Device(t, name, m.hosts[0]))
+	}
+	for _, p := range slices.Concat(m.hosts, m.people) {
+		m.watch(p)
 	}
 	owner := m.people[0]
 	newSpace(t, owner, "news", m.hosts...)
@@ -172,9 +179,6 @@ func (m *mix) act(p *testnet.Peer) {
 				x.named = append(x.named, v.Version)
 			}
 		}
-		for _, named := range x.named {
-			x.texts = append(x.texts, m.textOf(p, doc, named))
-		}
 		var erased client.Erased
 		if erased, err = p.Erase(ctx, req); erased.ID != "" {
 			x.id, x.refused, m.erasures = erased.ID, erased.Refused, append(m.erasures, x)
@@ -192,7 +196,7 @@ func (m *mix) put(p *testnet.Peer, doc client.Doc, opts client.WriteOptions) {
 	if m.mayRefuse(err); err != nil {
 		return
 	}
-	m.texts = append(m.texts, mixedText{client.Doc{Scope: doc.Scope, Resource: written.Resource}, written.Version, text})
+	m.texts = append(m.texts, mixedText{p, client.Doc{Scope: doc.Scope, Resource: written.Resource}, written.Version, text})
 	if m.stories[written.Resource] == nil {
 		m.stories[written.Resource] = &story{resources: []string{written.Resource}}
 	}
@@ -245,7 +249,10 @@ func (m *mix) check(p *testnet.Peer, erased map[string]bool) error {
 		case erased[t.version] && client.CodeOf(err) != client.CodeNotFound:
 			return fmt.Errorf("the erased version %.6s reads %q: %w", t.version, got, err)
 		case erased[t.version], m.stories[t.doc.Resource].razed && client.CodeOf(err) == client.CodeNotFound:
-		case client.CodeOf(err) == client.CodeNotFound && m.wasMadeAgain(p, t):
+		case client.CodeOf(err) == client.CodeNotFound:
+			if err := m.checkMadeAgain(p, t, erased); err != nil {
+				return err
+			}
 		case string(got) != t.text:
 			return fmt.Errorf("the version %.6s reads %q: %w", t.version, got, err)
 		}
@@ -270,37 +277,40 @@ func (m *mix) check(p *testnet.Peer, erased map[string]bool) error {
 	return nil
 }
 
-// wasMadeAgain reports whether a text has another version, since its device found its story moved or its base erased before it had sent it.
-// That version must be readable, unless an erasure has named it.
-func (m *mix) wasMadeAgain(p *testnet.Peer, t mixedText) bool {
-	s := m.stories[t.doc.Resource]
-	if !s.ended && len(s.resources) == 1 {
-		return false
+// checkMadeAgain fails unless a text that is gone was made again by its own device, and no other peer ever had it.
+// That device must name the version that stands for it, and that must have its words, unless it was erased.
+func (m *mix) checkMadeAgain(p *testnet.Peer, t mixedText, erased map[string]bool) error {
+	if to, sent := m.sent.Load(t.version); sent {
+		return fmt.Errorf("the version %.6s is gone, though %s had it", t.version, to)
+	}
+	first := must(item.ParseID(t.version))(m.T)
+	now := t.by.Running.Documents.Node.Writes.Remade(replicate.Placed{Version: first})
+	if now.Version == first {
+		return fmt.Errorf("the version %.6s is gone, and nothing stands for it", t.version)
 	}
 	number, _, _ := strings.Cut(strings.TrimPrefix(t.text, "Text"), ",")
-	hasIt := func(text string) bool { return strings.Contains(text, number+",") }
-	for _, x := range m.erasures {
-		if !x.refused && slices.ContainsFunc(x.texts, hasIt) {
-			return true
-		}
-	}
 	for _, scope := range mixedScopes {
-		for _, deleted := range []bool{false, true} {
-			docs, _ := p.List(m.Context(), scope, client.ListOptions{Deleted: deleted}) // What cannot be read yet is looked for again.
-			for _, listed := range docs {
-				doc := client.Doc{Scope: scope, Resource: listed.Resource}
-				log, _ := p.Log(m.Context(), doc)
-				if slices.ContainsFunc(log, func(v client.Version) bool { return hasIt(m.textOf(p, doc, v.Version)) }) {
-					return true
-				}
-			}
+		got, err := p.ReadAll(m.Context(), client.Doc{Scope: scope, Resource: now.Resource.String()}, now.Version.String())
+		if err == nil && (string(got) == t.text || now.Differs && strings.Contains(string(got), number+",")) {
+			return nil
+		} else if client.CodeOf(err) != client.CodeNotFound {
+			return fmt.Errorf("the version %.6s, which stands for %.6s, reads %q: %w", now.Version, t.version, got, err)
 		}
 	}
-	return false
+	if erased[now.Version.String()] || m.stories[t.doc.Resource].razed {
+		return nil
+	}
+	return fmt.Errorf("the version %.6s, which stands for %.6s, is gone", now.Version, t.version)
 }
 
-// textOf returns a version's text, or nothing if it cannot be read.
-func (m *mix) textOf(p *testnet.Peer, doc client.Doc, version string) string {
-	text, _ := p.ReadAll(m.Context(), doc, version)
-	return string(text)
+// watch starts a peer again, to note each version that comes to it.
+func (m *mix) watch(p *testnet.Peer) {
+	self := p.Self
+	p.Stop()
+	p.Config.Audit = func(a replicate.Audit) {
+		if a.Item != nil && a.Item.Author.String() != self.Device {
+			m.sent.Store(a.Item.ID.String(), self.Name)
+		}
+	}
+	p.Start()
 }

@@ -9,9 +9,13 @@ import (
 	"harborline/internal/app/local/ownlist"
 	"harborline/internal/app/lookup/events"
 	"harborline/internal/app/lookup/note"
+	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/copylink"
 	"harborline/internal/app/merging/leftovers"
+	"harborline/internal/app/merging/trails"
 	"harborline/internal/app/people/guests"
 	"harborline/internal/app/people/invitations"
+	"harborline/internal/app/people/members"
 	"harborline/internal/app/publishing/following"
 	"harborline/internal/app/spaces/joining"
 	"harborline/internal/content/vault"
@@ -25,8 +29,9 @@ func (p *Peer) observeNode(e replicate.Event) {
 	p.vault.Handle(e)
 	p.folders.HandleNode(e)
 	p.Documents.HandleNode(e)
+	p.tellMembers(e)
 	p.everyday().searching.HandleNode(e)
-	scope := vault.Scope{Space: e.Space, ID: e.Scope}
+	scope, space := vault.Scope{Space: e.Space, ID: e.Scope}, e.Space // A closure that used e would put every event on the heap.
 	switch e.Kind {
 	case replicate.RecordsAdded:
 		p.catalog.Forget(e.Space)
@@ -43,12 +48,15 @@ func (p *Peer) observeNode(e replicate.Event) {
 		p.catalog.Forget(e.Space)
 		p.watchers.Publish(events.Happening{Kind: schema.EventScopeLost, Scope: scope})
 	case replicate.NeighboursWanted:
-		p.life.Go(func(context.Context) { p.neighbours.Offer(e.Space) })
+		p.life.Go(func(context.Context) { p.neighbours.Offer(space) })
 	case replicate.StateChanged:
 		p.watchers.Publish(events.Happening{Kind: schema.EventState, Scope: scope, Resource: e.Resource, Version: e.Version})
 	case replicate.BecameCurrent:
 		if p.role != mesh.RoleCommunity {
-			p.life.Go(func(ctx context.Context) { p.hostClock.Check(ctx, e.Space) })
+			p.life.Go(func(ctx context.Context) { p.hostClock.Check(ctx, space) })
+		}
+		if p.upgrading.HasRulesToStart() {
+			p.upkeep.Mark(e.Space)
 		}
 		if card := p.Self.Stored.Get(); card != nil && len(card.Retirements) > 0 {
 			p.upkeep.Mark(e.Space)
@@ -68,7 +76,10 @@ func (p *Peer) observeVault(e vault.Event) {
 	p.settling.Handle(e)
 	p.guestKeeper.Handle(e)
 	p.originals.Handle(e)
-	if e.Kind == vault.Erased || e.Scope.ID == e.Scope.Space.Public() { // Neither changes a trail.
+	about, ofOne := publication.Concerns(p.node, e)
+	if ofOne {
+		p.originals.ReviewOnly(e.Scope.Space, trails.Only{about: true})
+	} else if e.Kind == vault.Erased || e.Scope.ID == e.Scope.Space.Public() { // Neither changes a trail.
 		p.originals.Review(e.Scope.Space)
 	}
 	if e.Kind == vault.NoteChanged && leftovers.IsTopic(e.Topic) || e.Kind == vault.Readable && p.crossesErasure(e) ||
@@ -77,6 +88,7 @@ func (p *Peer) observeVault(e vault.Event) {
 	}
 	p.pinned.Handle(e)
 	p.lateCuts.Handle(e)
+	p.Redacting.Handle(e)
 	p.folders.HandleVault(e)
 	p.everyday().searching.HandleVault(e)
 	switch e.Kind {
@@ -85,6 +97,7 @@ func (p *Peer) observeVault(e vault.Event) {
 	case vault.Changed, vault.Relisted:
 		p.watchers.Publish(events.Happening{Kind: schema.EventDocument, Scope: e.Scope, Resource: e.Resource})
 	case vault.Erased:
+		p.Teams.Due.Mark(e.Scope.Space) // It may be a team that is deleted.
 		p.watchers.Publish(events.Happening{Kind: schema.EventErased, Scope: e.Scope, Resource: e.Resource})
 	case vault.Remarked:
 		p.watchers.Publish(events.Happening{Kind: schema.EventComment, Scope: e.Scope, Resource: e.Resource, Device: e.Author})
@@ -93,7 +106,7 @@ func (p *Peer) observeVault(e vault.Event) {
 			return
 		}
 		p.catalog.ForgetNotes(e.Scope)
-		if e.Topic != (note.Member{}).Topic() {
+		if e.Topic != (note.Member{}).Topic() && !ofOne && !copylink.IsTopic(e.Topic) {
 			p.upkeep.Mark(e.Scope.Space)
 		}
 		p.watchers.Publish(events.Happening{Kind: schema.EventName, Scope: e.Scope})
@@ -118,6 +131,9 @@ func (p *Peer) receiveNotice(notice mesh.Notice) error {
 		joining.GrantNoticeKind:    p.Joining.ReceiveGrantNotice,
 		invitations.AcceptanceKind: p.Invitations.ReceiveAcceptance,
 		invitations.VerdictKind:    p.Invitations.ReceiveVerdict,
+		members.WelcomeKind:        p.Members.ReceiveWelcome,
+		members.ProposalKind:       p.Members.ReceiveProposal,
+		members.LapseKind:          p.Members.ReceiveLapse,
 	}
 	if handle, known := handlers[notice.Kind]; known {
 		return handle(notice)
@@ -160,6 +176,8 @@ func (p *Peer) learnListEntry(key string, value []byte) {
 		}
 	case ownlist.ContactEntry:
 		err = p.Contacts.LearnContact(id, value)
+	case members.ListEntry:
+		err = p.Members.Learn(value)
 	case following.ListEntry:
 		err = p.Following.Learn(id)
 	case ownlist.AliasEntry, ownlist.AliasKeyEntry, ownlist.AliasTermsEntry:

@@ -6,10 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/local/apitypes"
 	"harborline/internal/app/local/input"
 	"harborline/internal/app/lookup/awaitsync"
 	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/schema"
 )
@@ -20,17 +22,25 @@ func (c Combined) Offboard(ctx context.Context, req schema.OffboardRequest) (sch
 	mail := c.awaitMail(ctx)
 	c.awaitAliases()
 	missed := c.unreachedSpaces(ctx) // asked first, so that a space that arrives now is in one list or both
-	var spaces []authority.SpaceID
 	var closed []authority.SpaceID
 	for _, q := range c.Identities() {
 		closed = append(closed, q.node.AwaitingLostRecords()...)
-		for _, space := range q.node.Spaces() {
-			if q.catalog.Membership(space) == authority.Member && !q.catalog.Deleted(catalog.RootOf(space)) {
-				spaces = append(spaces, space)
-			}
-		}
 	}
-	out, err := c.Access.Offboard(ctx, spaces, req)
+	spaces := c.openSpaces()
+	person, err := c.resolvePerson(ctx, req.Who)
+	if err != nil {
+		return schema.Offboarded{}, err
+	}
+	var suspension schema.Suspension
+	var elsewhere error
+	out, err := c.Access.Offboard(ctx, spaces, person, req, func() func(authority.SpaceID) bool {
+		suspension, elsewhere = c.suspend(ctx, person, req)
+		return func(space authority.SpaceID) bool { return c.Members.Covers(suspension, space) }
+	})
+	if apitypes.Failed(err) {
+		return out, err
+	}
+	out.Suspension, out.Left, out.Name = suspension, out.Left || len(suspension.Left) > 0, cmp.Or(out.Name, suspension.Name)
 	missed = slices.DeleteFunc(missed, func(m schema.OffboardedSpace) bool {
 		return slices.ContainsFunc(spaces, func(space authority.SpaceID) bool { return space.String() == m.Space })
 	})
@@ -45,10 +55,42 @@ func (c Combined) Offboard(ctx context.Context, req schema.OffboardRequest) (sch
 	case mail != mesh.MailRead && !req.NoWait:
 		err = schema.Errorf(schema.CodeTimeout, "that is done in the spaces that this device has, but no community peer has said whether you have more").
 			WithHint("run it again once this device is online")
+	default:
+		err = elsewhere
 	}
 	if len(closed) > 0 {
 		err = schema.Errorf(schema.CodeDamaged, "the spaces %.12s were left out, since this device's disk has lost some of their records; in the others: %v",
 			closed, cmp.Or[any](err, "done")).WithHint("run it again once `harborline status` shows them in sync")
+	}
+	return out, err
+}
+
+// openSpaces returns those that any identity is in.
+func (c Combined) openSpaces() (spaces []authority.SpaceID) {
+	for _, q := range c.Identities() {
+		for _, space := range q.node.Spaces() {
+			if q.catalog.Membership(space) == authority.Member && !q.catalog.Deleted(catalog.RootOf(space)) {
+				spaces = append(spaces, space)
+			}
+		}
+	}
+	return spaces
+}
+
+// suspend is the part of offboarding that reaches the spaces which this person is not in. Any error is of [schema.CodeTimeout].
+func (c Combined) suspend(ctx context.Context, person identity.PersonID, req schema.OffboardRequest) (schema.Suspension, error) {
+	const done = "that is done in your spaces, but they may be in others"
+	none := schema.Suspension{Person: person.String(), State: schema.SuspensionNone}
+	if req.OnlyMine {
+		return none, nil
+	} else if !c.Members.IsKeeper() {
+		return none, schema.Errorf(schema.CodeTimeout, done).
+			WithHint("only the keepers of the list of members reach those, with this same command; pass --only-mine if your spaces are all that you meant")
+	}
+	out, err := c.Members.Suspend(ctx, schema.SuspendRequest{Who: person.String(), DryRun: req.DryRun, Waiting: req.Waiting})
+	if apitypes.Failed(err) {
+		cause := apitypes.Error(err)
+		return none, schema.Errorf(schema.CodeTimeout, "%s, and are not suspended: %s", done, cause.Message).WithHint("%s", cause.Hint)
 	}
 	return out, err
 }
@@ -66,27 +108,34 @@ func (c Combined) awaitMail(ctx context.Context) (mail mesh.Mail) {
 
 // unreachedSpaces describes the person's spaces in which this device can offboard nobody.
 func (c Combined) unreachedSpaces(ctx context.Context) (missed []schema.OffboardedSpace) {
-	miss := func(space authority.SpaceID, why string) {
-		name := cmp.Or(c.holder(space).catalog.LastName(space), space.String()[:input.MinIDPrefix])
-		missed = append(missed, schema.OffboardedSpace{Space: space.String(), Name: name, Failure: why + ", so offboard them on one that has it"})
-	}
 	for _, q := range c.Identities() {
-		for _, status := range q.spacesAndAwaited() {
-			switch space := status.Space; {
-			case status.Membership == authority.Member || q.catalog.Deleted(catalog.RootOf(space)) || q.Arrival.IsCancelled(space):
-			case q.Devices.IsKeptOff(space, q.device.Chain()):
-				miss(space, "it is kept off this device")
-			case q.catalog.PersonHasAccess(space):
-				miss(space, "it is not open on this device")
-			case status.Membership == authority.Stranger && !q.Joining.IsLost(ctx, space):
-				miss(space, "it has not arrived on this device")
-			}
-		}
+		missed = append(missed, c.unreachedIn(ctx, q)...)
 	}
 	for _, kept := range c.Aliases.table.Get() {
 		if c.Aliases.peerOf(kept.Person) == nil {
-			miss(kept.Space, "it is not open on this device")
+			missed = append(missed, c.miss(kept.Space, "it is not open on this device"))
 		}
 	}
 	return missed
+}
+
+// unreachedIn is unreachedSpaces for one identity.
+func (c Combined) unreachedIn(ctx context.Context, q *Peer) (missed []schema.OffboardedSpace) {
+	for _, status := range q.spacesAndAwaited() {
+		switch space := status.Space; {
+		case status.Membership == authority.Member || q.catalog.Deleted(catalog.RootOf(space)) || q.Arrival.IsCancelled(space):
+		case q.Devices.IsKeptOff(space, q.device.Chain()):
+			missed = append(missed, c.miss(space, "it is kept off this device"))
+		case q.catalog.PersonHasAccess(space):
+			missed = append(missed, c.miss(space, "it is not open on this device"))
+		case status.Membership == authority.Stranger && !q.Joining.IsLost(ctx, space):
+			missed = append(missed, c.miss(space, "it has not arrived on this device"))
+		}
+	}
+	return missed
+}
+
+func (c Combined) miss(space authority.SpaceID, why string) schema.OffboardedSpace {
+	name := cmp.Or(c.holder(space).catalog.LastName(space), space.String()[:input.MinIDPrefix])
+	return schema.OffboardedSpace{Space: space.String(), Name: name, Failure: why + ", so offboard them on one that has it"}
 }

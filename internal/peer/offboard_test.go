@@ -46,7 +46,7 @@ func TestOffboardingNamesTheSpacesThatTheDeviceLacks(t *testing.T) {
 				})
 			}
 
-			req := client.OffboardRequest{Who: leaver.Self.Card, Waiting: client.Waiting{Timeout: client.Duration(testnet.Patience)}}
+			req := client.OffboardRequest{Who: leaver.Self.Card, OnlyMine: true, Waiting: client.Waiting{Timeout: client.Duration(testnet.Patience)}}
 			done, err := laptop.Offboard(ctx, req)
 			wantCode(t, err, client.CodeTimeout)
 			if len(done.Spaces) != 2 || !slices.Contains(done.Spaces[0].Lost, leaver.Self.Person) || done.Spaces[1].Space != space || done.Spaces[1].Failure == "" {
@@ -72,7 +72,7 @@ func TestOffboardingNamesASpaceWhoseHostsDoNotAnswer(t *testing.T) {
 	for _, p := range []*testnet.Peer{desktop, leaver, far} {
 		p.Stop()
 	}
-	done, err := laptop.Start().Offboard(t.Context(), client.OffboardRequest{Who: leaver.Self.Card})
+	done, err := laptop.Start().Offboard(t.Context(), client.OffboardRequest{Who: leaver.Self.Card, OnlyMine: true})
 	wantCode(t, err, client.CodeTimeout)
 	if len(done.Spaces) != 1 || done.Spaces[0].Space != space || done.Spaces[0].Failure == "" {
 		t.Errorf("the answer is %+v", done)

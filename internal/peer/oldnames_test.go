@@ -36,9 +36,13 @@ func TestAGuestsCopyLosesTheTitleThatItsOriginalHasLost(t *testing.T) {
 			if name == "held back" { // He has no text left to be shown, and the copy is not called deleted.
 				want = 0
 			}
-			if docs := must(gus.List(ctx, shared.Group, client.ListOptions{Deleted: true}))(t); len(docs) != want || strings.Contains(fmt.Sprint(docs), "Ines") {
-				t.Errorf("the guest lists %+v", docs)
-			}
+			until(t, "the guest's listing", func() bool { // The erasure and the taking back of the text reach him in either order.
+				docs := must(gus.List(ctx, shared.Group, client.ListOptions{Deleted: true}))(t)
+				if strings.Contains(fmt.Sprint(docs), "Ines") {
+					t.Fatalf("the guest lists %+v", docs)
+				}
+				return len(docs) == want
+			})
 		})
 	}
 }

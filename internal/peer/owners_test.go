@@ -305,7 +305,7 @@ func testOffboardingReportsWhatItCannotEndOrConfirm(t *testing.T) {
 	}
 	hosts[1].Stop()
 
-	done, err := ana.Offboard(ctx, client.OffboardRequest{Who: ben.Self.Card, KeepInvitees: true, Waiting: client.Waiting{Timeout: client.Duration(100 * time.Millisecond)}})
+	done, err := ana.Offboard(ctx, client.OffboardRequest{Who: ben.Self.Card, KeepInvitees: true, OnlyMine: true, Waiting: client.Waiting{Timeout: client.Duration(100 * time.Millisecond)}})
 	wantCode(t, err, client.CodeTimeout)
 	if len(done.Spaces) != 4 || !done.Left || done.Spaces[0].Confirmation.Confirmed || !done.Spaces[2].Remaining[0].Owner || !done.Spaces[3].Trustee {
 		t.Fatalf("the report is %+v", done)

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"harborline/internal/app/documents"
@@ -8,6 +9,7 @@ import (
 	"harborline/internal/app/documents/erasing"
 	"harborline/internal/app/documents/foldersync"
 	"harborline/internal/app/documents/inbox"
+	"harborline/internal/app/documents/redacting"
 	"harborline/internal/app/documents/retention"
 	"harborline/internal/app/documents/search"
 	"harborline/internal/app/documents/search/sealeddir"
@@ -19,6 +21,7 @@ import (
 	"harborline/internal/app/local/lifetime"
 	"harborline/internal/app/local/ownlist"
 	"harborline/internal/app/local/self"
+	"harborline/internal/app/local/upkeep"
 	"harborline/internal/app/lookup/awaitsave"
 	"harborline/internal/app/lookup/awaitsync"
 	"harborline/internal/app/lookup/catalog"
@@ -34,7 +37,10 @@ import (
 	"harborline/internal/app/people/devices"
 	"harborline/internal/app/people/guests"
 	"harborline/internal/app/people/invitations"
+	"harborline/internal/app/people/members"
 	"harborline/internal/app/people/owners"
+	"harborline/internal/app/people/preparing"
+	"harborline/internal/app/people/teams"
 	"harborline/internal/app/publishing"
 	"harborline/internal/app/publishing/following"
 	"harborline/internal/app/spaces"
@@ -42,12 +48,17 @@ import (
 	"harborline/internal/app/spaces/findhosts"
 	"harborline/internal/app/spaces/hosting"
 	"harborline/internal/app/spaces/joining"
+	"harborline/internal/app/spaces/nearby"
 	"harborline/internal/app/spaces/records"
 	"harborline/internal/app/spaces/replacehosts"
+	"harborline/internal/app/spaces/upgrading"
 	"harborline/internal/app/status"
 	"harborline/internal/app/status/health"
 	"harborline/internal/app/status/operator"
+	"harborline/internal/app/status/releases"
 	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/net/beacon"
 	"harborline/internal/sync/connect"
 	"harborline/schema"
 )
@@ -61,16 +72,19 @@ type parts struct {
 	Events      *events.Service
 	Contacts    *contacts.Book
 	reach       *dial.Service
+	Nearby      *nearby.Service
 	Arrival     *awaitsync.Waiter
 	Joining     *joining.Service
 	Names       *naming.Resolver
 	ledger      *records.Ledger
 	Hosting     *hosting.Service
+	upgrading   *upgrading.Service
 	Operator    *operator.Service
 	Network     *operator.Network
 	Access      *access.Service
 	AccessLog   *accesslog.Service
 	Owners      *owners.Service
+	Preparing   *preparing.Service
 	Spaces      *spaces.Service
 	finder      *locate.Finder
 	Progress    *awaitsave.Tracker
@@ -88,14 +102,19 @@ type parts struct {
 	pinned      *trails.Watcher
 	erased      *trails.Watcher
 	Erasing     *erasing.Service
+	Redacting   *redacting.Service
 	Retention   *retention.Service
 	Following   *following.Service
 	searching   *search.Service
 	Invitations *invitations.Service
+	Members     *members.Service
+	Teams       *teams.Service
+	enforcer    *members.Enforcer
 	Devices     *devices.Service
 	Status      *status.Reporter
 	Monitor     *health.Monitor
 	Drain       *operator.Drain
+	Releases    *releases.Service
 	keeper      *replacehosts.Keeper
 	successors  *findhosts.Finder
 
@@ -122,6 +141,7 @@ func newParts(guestPauseSlack time.Duration) parts {
 		Joining:     new(joining.Service),
 		Names:       new(naming.Resolver),
 		ledger:      new(records.Ledger),
+		upgrading:   new(upgrading.Service),
 		Hosting:     new(hosting.Service),
 		Operator:    new(operator.Service),
 		Network:     new(operator.Network),
@@ -139,10 +159,14 @@ func newParts(guestPauseSlack time.Duration) parts {
 		Comments:    new(comments.Service),
 		inbox:       new(inbox.Service),
 		Erasing:     new(erasing.Service),
+		Redacting:   new(redacting.Service),
 		Retention:   new(retention.Service),
 		Following:   new(following.Service),
 		searching:   new(search.Service),
 		Invitations: new(invitations.Service),
+		Members:     new(members.Service),
+		Teams:       &teams.Service{Due: upkeep.NewQueue()},
+		enforcer:    &members.Enforcer{Due: upkeep.NewQueue()},
 		Devices:     new(devices.Service),
 		Status:      new(status.Reporter),
 		Monitor:     new(health.Monitor),
@@ -176,10 +200,14 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Self: p.Self, OwnList: everyday.ownList, MeansEverydaySelf: p.meansEverydaySelf,
 		Table: kept.contacts,
 	}
+	p.Nearby = &nearby.Service{
+		LAN: cmp.Or[beacon.LAN](p.config.LAN, beacon.System{}), Dialer: dialer, Mesh: p.mesh, Node: p.node, Approved: kept.networks,
+		Self: p.Self, Catalog: p.catalog, Names: p.Names, Changed: await.NewBell(), Moved: await.NewBell(),
+	}
 	*p.reach = dial.Service{
 		Device: p.device, Dialer: dialer, Home: p.home, Joined: kept.joined, Log: p.log, Mesh: p.mesh,
 		Node: p.node, Role: p.role,
-		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Circle: p.circle, DialObstacle: p.endpoint.Obstacle,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Circle: p.circle, DialObstacle: p.endpoint.Obstacle, Nearby: p.Nearby.Addresses,
 	}
 	*p.Arrival = awaitsync.Waiter{
 		Cancelled: kept.cancelled, Home: p.home, Mesh: p.mesh, Node: p.node, Role: p.role, Store: p.store,
@@ -236,6 +264,10 @@ func (p *Peer) wireParts(kept tables) {
 		Holder: func(space authority.SpaceID) *access.Service { return p.holder(space).Access },
 		Guests: p.Guests.Readers,
 	}
+	p.Preparing = &preparing.Service{
+		Node: p.node, Vault: p.vault,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Names: p.Names, Access: p.Access,
+	}
 	*p.Owners = owners.Service{
 		Device: p.device, Node: p.node, Vault: p.vault,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
@@ -263,7 +295,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Publishing = publishing.Service{
 		Home: p.home, Unreleased: kept.unreleased, Node: p.node, Store: p.store, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Reach: p.reach, Names: p.Names, Finder: p.finder, Progress: p.Progress,
-		Disclosure: p.disclosure, Door: p.Door, Moving: kept.moves, Review: p.originals.Review,
+		Disclosure: p.disclosure, Door: p.Door, Moving: kept.moves, Review: p.originals.Review, Gateway: p.Members.Gateway,
 		Holder: func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
 	}
 	*p.Documents = documents.Service{
@@ -284,6 +316,7 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Progress: p.Progress, Disclosure: p.disclosure,
 		GuestGroups: p.Guests.GroupsOf, Put: p.Documents.PutEdit,
 	}
+	p.settling.Remarks = p.Comments
 	*p.inbox = inbox.Service{
 		Device: p.device, Mesh: p.mesh, Node: p.node, Vault: p.vault,
 		Catalog: p.catalog, Names: p.Names, Comments: p.Comments,
@@ -297,6 +330,11 @@ func (p *Peer) wireParts(kept tables) {
 		Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Ledger: p.ledger, Access: p.Access, Finder: p.finder, Publishing: p.Publishing, Comments: p.Comments, Guests: p.Guests,
 		Moves: p.Documents.Moves(),
+	}
+	*p.Redacting = redacting.Service{
+		Node: p.node, Vault: p.vault, Table: kept.redactions, Watches: kept.redacted, Due: await.NewBell(),
+		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Settler: p.Documents.Settler(), Publishing: p.Publishing, Comments: p.Comments,
+		Guests: p.Guests, Erasing: p.Erasing, Search: p.Search,
 	}
 	*p.Retention = retention.Service{
 		Node: p.node, Vault: p.vault,
@@ -319,8 +357,10 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Self: p.Self, OwnList: p.ownList, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach,
 		Joining: p.Joining, Names: p.Names, Ledger: p.ledger, Invitations: p.Invitations,
 	}
+	*p.upgrading = upgrading.Service{Device: p.device, Node: p.node, Upkeep: p.upkeep, Ledger: p.ledger, Rules: p.rulesToStart()}
+	p.Releases.Mesh = p.mesh
 	*p.Monitor = health.Monitor{
-		Counters: p.counters, Log: p.log, Mesh: p.mesh, Node: p.node, Version: p.config.Version, Every: p.config.ReviewEvery / 3,
+		Counters: p.counters, Log: p.log, Mesh: p.mesh, Node: p.node, Version: p.version(), Every: p.config.ReviewEvery / 3,
 	}
 	*p.Status = status.Reporter{
 		Device: p.device, Endpoint: p.endpoint, Mesh: p.mesh, Counters: p.counters, Node: p.node, Role: p.role,

@@ -24,7 +24,9 @@ import (
 	"harborline/internal/base/bootmem"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/internal/net/beacon"
 	"harborline/internal/net/mesh"
+	"harborline/internal/net/release"
 	"harborline/internal/net/wire"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/replicate"
@@ -47,6 +49,8 @@ type Config struct {
 	Listen, Advertise, Metrics string
 	// Gateway is where to serve public documents over HTTP. It is remembered, and off by default.
 	Gateway string
+	// GatewayForAll, unless it is nil, says whether that also has those which others host. It is remembered.
+	GatewayForAll *bool
 	// Proxy is a SOCKS5 proxy for every connection, and SourceProxy one for those
 	// of sources' spaces alone. They are remembered, and off by default.
 	Proxy, SourceProxy string
@@ -64,15 +68,21 @@ type Config struct {
 	// Until it has reached a home peer, it lists spaces and documents from its own copy.
 	OnDemand bool
 
-	// Version is the program's, which a community peer tells the others.
+	// Version and Rules let a test have the peer pass for a later release, which knows and starts that rule set.
 	Version string
+	Rules   uint64
+
+	// LevelsAhead lets a test have it read and write later levels, and Program have another file pass for its own.
+	LevelsAhead release.Level
+	Program     string
 
 	// ReviewEvery is how often a peer reviews its spaces' hosts. ReplaceAfter, if set, is how
 	// long a fellow host may be down before a community peer agrees to replace it.
 	ReviewEvery, ReplaceAfter time.Duration
 
-	// Network, FS, Memory and Uptime default to the real ones.
+	// Network, LAN, FS, Memory and Uptime default to the real ones.
 	Network wire.Network
+	LAN     beacon.LAN
 	FS      store.FS
 	Memory  bootmem.Note
 	Uptime  func() (boot string, since time.Duration)

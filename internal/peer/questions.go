@@ -22,7 +22,7 @@ func (c Combined) questionsToReview(ctx context.Context) (list []schema.ToReview
 		} else if scope, _ := q.Names.Describe(question.Scope); scope.Level != schema.Write && scope.Level != schema.Admin { // one that was just lost has no level
 			continue
 		}
-		text := "A merge left words in %q that a colleague had taken out"
+		text := "%q has words that a colleague took out, or names that may stand for them"
 		if question.Mine {
 			text = "A passage of yours was held out of its story, and waits in %q"
 		} else if question.HeldOut {

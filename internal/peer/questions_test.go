@@ -53,8 +53,9 @@ func (c *colleagues) wantClosedTo(p *testnet.Peer, doc string) {
 		return err
 	})
 	marker := "Written after " + id.String()
-	c.ana.Write("news:marker.md", marker, client.Saved)
-	p.AwaitText("news:marker.md", marker)
+	beside := testnet.Doc(doc).Scope + ":marker.md"
+	c.ana.Write(beside, marker, client.Saved)
+	p.AwaitText(beside, marker)
 	if _, err := p.Running.Documents.Vault.Stat(at.Scope, at.Resource, id); err == nil {
 		c.Fatalf("%s has the key to %s", p.Self.Name, doc)
 	}

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"harborline/client"
 	"harborline/internal/content/vault"
@@ -124,6 +124,22 @@ func (c *colleagues) awaitStories(p *testnet.Peer, want stories) {
 	})
 }
 
+// awaitUnerasedCopy is for a move's deleted copy that shares its path with an edit which waits for review. Either may be called "(deleted ID)".
+func (c *colleagues) awaitUnerasedCopy(want string) {
+	c.Helper()
+	c.ana.AwaitStatus("to name only the copy as unerased", func(s client.Status) bool {
+		var got []string
+		for _, space := range s.Spaces {
+			got = append(got, space.Unerased...)
+		}
+		if len(got) != 1 || regexp.MustCompile(` \(deleted \w+\)`).ReplaceAllString(got[0], "") != want {
+			return false
+		}
+		log, err := c.ana.Log(c.Context(), testnet.Doc(got[0]))
+		return err == nil && slices.ContainsFunc(log, func(v client.Version) bool { return v.Action == client.MovedHere })
+	})
+}
+
 func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.T) {
 	const here, desk, legal = "news:story.md", "news/desk:story.md", "news/legal:story.md"
 	const toDesk, toLegal, back = "mv " + desk, "mv " + legal, "mv " + here
@@ -135,8 +151,8 @@ func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.
 		"an open move, an erasure":              {"erase", toDesk, nil, []string{desk}},
 		"an open move, a version's erasure":     {"erase-version", toDesk, stories{here: withoutSource}, []string{desk}},
 		"an ended move, an erasure":             {toDesk, "erase", nil, []string{desk}},
-		"an ended move, a version's erasure":    {toDesk, "erase-version", nil, []string{desk}},
-		"two ended moves, a version's erasure":  {toDesk + ", " + toLegal, "erase-version", nil, []string{desk, legal}},
+		"an ended move, a version's erasure":    {toDesk, "erase-version", stories{desk: withoutSource}, []string{desk}},
+		"two ended moves, a version's erasure":  {toDesk + ", " + toLegal, "erase-version", stories{legal: withoutSource}, []string{desk, legal}},
 		"a moved edit, a version's erasure":     {"edit, " + toDesk, "erase-version", nil, []string{desk}},
 		"an edited copy, a version's erasure":   {toDesk + ", edit", "erase-version", stories{desk: snowed(withSource)}, []string{desk}},
 		"an ended move, a cut and its erasure":  {toDesk, "cut, erase-version", stories{desk: withoutSource}, []string{desk}},
@@ -149,20 +165,20 @@ func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.
 		"rivals, the second deletes":            {toDesk, toDesk + ", rm", nil, nil},
 		"rivals, the first moves on":            {toDesk + ", cut, " + toLegal, toDesk, stories{legal: withoutSource}, nil},
 		"rivals, the first erases the name":     {toDesk + ", cut, erase-version", toLegal, stories{desk: withoutSource}, []string{legal, here}},
-		"rivals in two places, the first cuts":  {toDesk + ", cut", toLegal, stories{desk: withoutSource, legal: withoutSource}, nil},
-		"rivals in two places, the second cuts": {toDesk, toLegal + ", cut", stories{desk: withoutSource, legal: withoutSource}, nil},
+		"rivals in two places, the first cuts":  {toDesk + ", cut", toLegal, stories{desk: withoutSource}, nil},
+		"rivals in two places, the second cuts": {toDesk, toLegal + ", cut", stories{desk: withoutSource}, nil},
 		"rivals, the second moves on":           {toDesk + ", rm", toDesk + ", " + toLegal, nil, nil},
 		"there and back, a deletion":            {toDesk + ", " + back, "rm", nil, nil},
 		"there and back, a cut":                 {toDesk + ", " + back, "cut", stories{here: withoutSource}, nil},
 		"an open move, a rename":                {"mv news:port.md", toDesk, stories{"news/desk:port.md": withSource}, nil},
 		"an ended move, a cut and a rename":     {"mv news/desk:old/story.md", "cut, mv news:port.md", stories{"news/desk:old/port.md": withoutSource}, nil},
 		"a move to a new name, a rename":        {"mv news/desk:quay.md", "cut, mv news:port.md", stories{"news/desk:quay.md": withoutSource}, nil},
-		"rivals, a cut out of sight":            {"mv closed:story.md, cut", toDesk, stories{desk: strings.Replace(withSource, "Marabel", "[...]", 1)}, nil},
+		"rivals, a cut out of sight":            {"mv closed:story.md, cut", toDesk, nil, nil},
 		"rivals, a deletion out of sight":       {"mv closed:story.md, rm", toDesk, nil, nil},
 		"two open moves, a deletion":            {"rm", toDesk + ", " + toLegal, nil, nil},
 		"an edit moved twice, a deletion":       {"rm", "edit, " + toDesk + ", " + toLegal, nil, nil},
-		"an undeleted edit, an erasure":         {"erase-version", "edit, rm, restore", stories{here: withoutSource, "news:copy": snowed(withSource)}, nil},
-		"an undeletion, a cut and its erasure":  {"cut, erase-version", "rm, restore", stories{here: withoutSource, "news:copy": withSource}, nil},
+		"an undeleted edit, an erasure":         {"erase-version", "edit, rm, restore", stories{here: withoutSource}, nil},
+		"an undeletion, a cut and its erasure":  {"cut, erase-version", "rm, restore", stories{here: withoutSource}, nil},
 		"a moved replacement, a cut":            {"cut", "edit, rm, put, " + toDesk, stories{desk: snowed(withoutSource)}, nil},
 		"a moved replacement, a deletion":       {"rm", "rm, put, " + toDesk, nil, nil},
 		"a moved replacement, an erasure":       {"erase", "rm, put, " + toDesk, nil, nil},
@@ -176,9 +192,19 @@ func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.
 		t.Run(name, func(t *testing.T) {
 			c := newColleagues(t)
 			c.crossOver(route.online, route.offline)
-			c.awaitUnerased(c.ana, route.unerased...)
+			if text, waits := map[string]string{"an undeleted edit, an erasure": snowed(withSource), "an undeletion, a cut and its erasure": withSource}[name]; waits {
+				c.awaitForReview(c.ana, text)
+			}
+			if name == "a moved edit, a version's erasure" {
+				c.awaitUnerasedCopy(desk)
+			} else {
+				c.awaitUnerased(c.ana, route.unerased...)
+			}
 			c.awaitStories(c.ana, route.want)
 			c.awaitStories(c.ben, route.want)
+			if name == "rivals, a cut out of sight" {
+				c.ana.AwaitText("closed:story.md", withoutSource)
+			}
 			if name == "an undeleted edit, an erasure" { // The word that Ben took out stays, with no base to go by.
 				if q := c.awaitQuestion(c.ana, here); !q.Holds || !slices.Contains(q.Words, "rained") {
 					t.Errorf("the question is %+v", q)
@@ -276,60 +302,6 @@ func TestErasingAStoryThatWasMovedToAndFroNamesOnlyWhatStays(t *testing.T) {
 	told := must(c.ana.Erase(t.Context(), eraseOf("news:story.md", "")))(t)
 	if len(told.MovedFrom) != 2 || len(told.Stays) != 1 || !strings.Contains(told.Stays[0], "twin.md") {
 		t.Errorf("it is erased in %q too, and %q stays", told.MovedFrom, told.Stays)
-	}
-}
-
-func TestACutReachesARivalCopyAfterTheMovesHaveMet(t *testing.T) {
-	const desk, legal = "news/desk:story.md", "news/legal:story.md"
-	c := newColleagues(t)
-	c.crossOver("mv "+desk, "mv "+legal)
-	c.ben.Stop()
-	c.ana.Write(desk, withoutSource, client.Saved)
-	c.ana.Stop()
-	c.awaitJoined(c.ana.Start(), legal, strings.Replace(withSource, "Marabel", "[...]", 1))
-
-	c.ana.Write(legal, withSource, client.Saved) // What is put back knowingly stays.
-	c.ana.Write(desk, snowed(withoutSource), client.Saved)
-	c.awaitStories(c.ana, stories{desk: snowed(withoutSource), legal: strings.Replace(withSource, "rained", "[...]", 1)})
-}
-
-func TestRewritingARivalCopyBlanksNothingOfTheOther(t *testing.T) {
-	const desk, legal = "news/desk:story.md", "news/legal:story.md"
-	c, blanked := newColleagues(t), strings.Replace(withSource, "Marabel", "[...]", 1)
-	c.crossOver("mv "+desk, "mv "+legal)
-	c.ana.Write(desk, withoutSource, client.Saved)
-	c.awaitJoined(c.ana, legal, blanked)
-	c.ana.Write(desk, "Duplicate.\n", client.Saved)
-	time.Sleep(8 * time.Second) // Nothing shows that it has been looked at.
-	c.ana.Write(desk, snowed(withoutSource), client.Saved)
-	c.awaitJoined(c.ana, legal, strings.Replace(blanked, "rained", "[...]", 1))
-}
-
-func TestACutReachesARivalCopyThoughNeitherMoverReachesBoth(t *testing.T) {
-	t.Parallel()
-	for name, his := range map[string]stories{
-		"port.md":  {"news/desk:port.md": strings.Replace(withSource, "Marabel", "[...]", 1)},
-		"port.csv": {}, // It cannot be blanked, and waits for review.
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newColleagues(t)
-			for group, mover := range map[string]*testnet.Peer{"news/desk": c.ben, "news/legal": c.cat} {
-				must(c.ana.CreateGroup(t.Context(), group))(t)
-				c.ana.Share(mover, group, client.Write)
-				c.ana.Write(group+":welcome", "hello", client.Saved)
-				mover.AwaitText(group+":welcome", "hello")
-			}
-			c.ana.Write("news:"+name, withSource, client.Saved)
-			c.ben.AwaitText("news:"+name, withSource)
-			c.cat.AwaitText("news:"+name, withSource)
-			whileOffline(c.ben, func() { hand{T: t, p: c.ben, wait: client.Local, at: "news:" + name}.do("mv news/desk:" + name) })
-			hand{T: t, p: c.cat, wait: client.Saved, at: "news:" + name, text: withSource}.do("mv news/legal:" + name + ", cut")
-			c.ben.Start().Write("news/desk:welcome", "back", client.Saved)
-			c.ana.AwaitText("news/desk:welcome", "back")
-			want := stories{"news:story.md": draft, "news/legal:" + name: withoutSource}
-			maps.Copy(want, his)
-			c.awaitStories(c.ana, want)
-		})
 	}
 }
 

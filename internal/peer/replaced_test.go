@@ -7,6 +7,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -37,7 +38,7 @@ func TestARenamedReplacementWaitsForReviewThoughItWasRewordedSince(t *testing.T)
 	n.apart(func() { n.ana.Write("news:story.md", cutStory, client.Saved) }, func() {
 		old := located(t, n.ben, "news:story.md")
 		must(n.ben.Remove(t.Context(), testnet.Doc("news:story.md"), local))(t)
-		saved := vault.Write{New: true, Seed: vault.SeedReplacing(old.Resource), Path: "final.md"} // as by a synced folder
+		saved := vault.Write{New: true, Seed: item.ReplacementNonce(old.Resource), Path: "final.md"} // as by a synced folder
 		must(n.ben.Running.Documents.Vault.Put(t.Context(), old.Scope, saved, strings.NewReader(namedStory)))(t)
 		n.ben.Write("news:final.md", reworded, client.Local)
 	})
@@ -68,7 +69,11 @@ func TestAReplacementThatWouldUndoARemovalWaitsForReview(t *testing.T) {
 			n.awaitTexts(n.cat)
 
 			must(n.cat.Accept(ctx, client.Doc{Scope: "news", Resource: put.Resource}, put.Version, agreed))(t)
-			n.awaitTexts(n.ben, edit)
+			if name == "cut in the edited sentence" {
+				n.awaitTexts(n.ben, strings.Replace(edit, "Robin Example", "[...]", 1))
+			} else {
+				n.awaitTexts(n.ben, edit)
+			}
 		})
 	}
 }

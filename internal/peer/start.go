@@ -68,13 +68,15 @@ func start(ctx context.Context, config Config) (*Peer, error) {
 	p.Aliases, p.restart = &Aliases{everyday: p, wake: await.NewBell()}, await.NewBell()
 	p.hostedChanged = await.NewBell()
 	p.closed = sync.OnceValue(p.shutDown)
-	for _, step := range []func() error{p.open, p.Arrival.LoadSyncTimes, p.openShared, p.Following.Start, p.Aliases.startAll, p.upgradeHandouts, p.beginVisit, ctx.Err} {
+	loadCommented := func() error { return p.Redacting.LoadCommented(p.home) }
+	for _, step := range []func() error{p.open, p.Arrival.LoadSyncTimes, p.openShared, p.Following.Start, p.Aliases.startAll, p.upgradeHandouts, p.beginVisit, loadCommented, ctx.Err} {
 		if err := step(); err != nil {
 			_ = p.Close() // the first failure is the one to report
 			return nil, err
 		}
 	}
 	p.life.LogFailure("holding back earlier updates", p.Publishing.DeferEarlierUpdates(ctx))
+	p.Comments.NoteUnsaved(ctx)
 	p.Joining.Rejoin()
 	p.life.Go(func(ctx context.Context) { p.node.Run(ctx) })
 	p.life.Go(func(ctx context.Context) { p.life.LogFailure("running the mesh", p.mesh.Run(ctx)) })
@@ -86,9 +88,11 @@ func start(ctx context.Context, config Config) (*Peer, error) {
 	p.life.LogFailure("adopting earlier invitations", p.Invitations.AdoptEarlier())
 	p.life.Go(p.register)
 	p.life.Go(p.successors.Run)
+	p.runMembers()
 	if !p.Self.IsAlias {
 		p.folders.Start(p.life.Ctx)
 		p.searching.Resume()
+		p.life.Go(p.Releases.Run)
 	}
 	if p.Self.IsEveryday() || p.role == mesh.RoleCommunity {
 		p.life.Go(func(ctx context.Context) { p.Access.WatchRetirements(ctx, config.ReviewEvery) })
@@ -143,11 +147,17 @@ func (p *Peer) open() error {
 	if err := p.Aliases.openNest(); err != nil {
 		return err
 	}
+	if err := p.openReleases(); err != nil {
+		return err
+	}
 	if err := p.openNetwork(); err != nil {
 		return err
 	}
 	p.wireParts(kept)
 	p.wireNeighbours()
+	if err := p.wireMembers(kept.members); err != nil {
+		return err
+	}
 	return p.adoptGuards()
 }
 
@@ -164,6 +174,7 @@ func (p *Peer) openHome() (err error) {
 	if p.device, err = p.home.Unlock(p.config.Passphrase); err != nil {
 		return err
 	}
+	p.life.LogFailure("marking the home as this release's", p.home.MarkRelease())
 	switch settings := p.home.Settings.Get(); {
 	case settings.Community:
 		p.role = mesh.RoleCommunity
@@ -217,6 +228,7 @@ func (p *Peer) openStore() (err error) {
 		Community:    p.role == mesh.RoleCommunity,
 		HostsOnly:    p.role == mesh.RoleSource || p.Self.IsAlias,
 		Alias:        p.Self.IsAlias,
+		Rules:        p.everyday().config.Rules,
 		Settles:      !p.config.NoSettling,
 		Store:        p.store,
 		Memory:       memory,
@@ -226,7 +238,7 @@ func (p *Peer) openStore() (err error) {
 		MustRestart:  p.everyday().restart.Ring,
 		Dial:         p.reach.Dial,
 		DialDirectly: p.reach.DialDirectly,
-		Admit:        func(owners []identity.PersonID) bool { return operator.TakesOn(p.home.Settings.Get(), owners) },
+		Admit:        p.takesOn,
 		Hosted:       func(space authority.SpaceID) bool { return slices.Contains(p.home.Settings.Get().Hosted, space) },
 		FailTogether: func(a, b identity.DeviceID) bool {
 			return p.mesh != nil && p.mesh.ProviderOf(a).Shares(p.mesh.ProviderOf(b))
@@ -235,6 +247,7 @@ func (p *Peer) openStore() (err error) {
 		Quota:        policy.Quota,
 		SpaceQuota:   policy.SpaceQuota,
 		Refused:      operator.Refused(policy),
+		Dropped:      p.home.Settings.Get().DroppedIDs(),
 		Free:         p.freeBytes,
 		Retired:      p.Contacts.IsRetired,
 		OwnCard:      p.Self.Card,
@@ -252,7 +265,7 @@ func (p *Peer) openStore() (err error) {
 	if p.Self.Forgetful {
 		exportDir = ""
 	}
-	p.hostClock.Node = p.node
+	p.hostClock.Node, p.hostClock.Uptime = p.node, readUptime
 	p.vault = vault.New(vault.Config{
 		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Exporting: p.noteUnsent, Log: p.log,
 		ExportKey: p.everyday().home.Key(), RemarkWords: comments.Words, HideFileTimes: p.role == mesh.RoleSource || p.Self.IsAlias,
@@ -264,8 +277,8 @@ func (p *Peer) openStore() (err error) {
 			return p.settler().Foresee(p.life.Ctx, of, heads)
 		},
 		Undecided: func(file vault.Entry) bool { return p.settler().Undecided(p.life.Ctx, file) },
-		Duplicated: func(file []byte, over vault.Entry, stories []vault.Entry) (*vault.NewAsk, []item.ID, error) {
-			return p.settler().Duplicated(p.life.Ctx, file, over, stories)
+		Duplicated: func(file []byte, parents, stories []vault.Entry) (*vault.NewAsk, []item.ID, error) {
+			return p.settler().Duplicated(p.life.Ctx, file, parents, stories)
 		},
 	})
 	p.settling = p.newSettleWatcher()
@@ -322,6 +335,7 @@ func (p *Peer) openNetwork() error {
 	if p.endpoint, err = wire.New(wire.Config{
 		Device: p.device, Network: network, HTTPProxy: httpProxy, NoHTTPProxy: settings.HTTPProxy == Off,
 		Tap: p.config.Tap, OnMismatch: p.reach.NoteMismatch, MayShow: p.mayShow,
+		Release: p.release(), OnMatch: p.upgrading.Meet,
 	}); err != nil {
 		return err
 	}
@@ -351,7 +365,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Proxied:   settings.Proxy != "",
 		Card:      p.Self.Card(),
 		Policy: func() mesh.Policy {
-			return operator.HostingOffer(p.home.Settings.Get().Policy, p.store.Size(), p.store.Refusing())
+			return operator.OnDisk(operator.HostingOffer(p.home.Settings.Get().Policy, p.store.Size(), p.store.Refusing()), p.freeBytes)
 		},
 		Admit:    p.hostsFor,
 		OnSync:   connect.Accept(p.serveCaller),
@@ -366,7 +380,9 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Log:    p.log,
 	}
 	config.MembersOnly = func() bool { return p.home.Settings.Get().MembersOnly }
-	config.Health = p.Monitor.Answer
+	config.Health, config.Releases = p.Monitor.Answer, p.Releases
+	config.Exposure, config.EndedPlaces, config.OnMembers = p.enforcer.Exposure, p.Teams.EndedPlaces, p.heardOfMembers
+	config.Credentials, config.NetworkHealth = p.credentials, p.healthForKeeper
 	config.AnswerInquiries = func(inquiries [][]byte) []gate.Fingerprint { return p.node.Window().Answer(inquiries, p.device.ID()) }
 	config.ShowRosters = func(queries [][]byte) [][]byte { return p.node.Window().Rosters(queries, p.device.ID()) }
 	config.PublicUnder = func(prefix gate.Prefix) []gate.Fingerprint { return p.node.Window().Under(prefix, p.device.ID()) }

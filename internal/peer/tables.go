@@ -1,8 +1,7 @@
 package peer
 
 import (
-	"time"
-
+	"harborline/internal/app/documents/redacting"
 	"harborline/internal/app/local/contacts"
 	"harborline/internal/app/local/home"
 	"harborline/internal/app/local/links"
@@ -11,8 +10,10 @@ import (
 	"harborline/internal/app/merging/copyredact"
 	"harborline/internal/app/merging/moves"
 	"harborline/internal/app/people/invitations"
+	"harborline/internal/app/people/members"
 	"harborline/internal/app/publishing"
 	"harborline/internal/app/spaces/joining"
+	"harborline/internal/app/spaces/nearby"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -30,7 +31,11 @@ type tables struct {
 	invitations home.Table[invitations.ID, invitations.Invitation]
 	unreleased  home.Table[item.ResourceID, publishing.Unreleased]
 	sent        copyredact.Table
+	redactions  redacting.Table
+	redacted    redacting.Watches
 	leads       hostclock.Table
+	members     members.Files
+	networks    nearby.Approvals
 }
 
 func loadTables(h *home.Home) (t tables, err error) {
@@ -49,7 +54,19 @@ func loadTables(h *home.Home) (t tables, err error) {
 	if t.sent, err = home.LoadTable[item.ResourceID, []copyredact.Sent](h, "sent.json"); err != nil {
 		return t, err
 	}
-	if t.leads, err = home.LoadTable[authority.SpaceID, time.Duration](h, "clocks.json"); err != nil {
+	if t.redactions, err = home.LoadTable[string, redacting.Intent](h, "redactions.json"); err != nil {
+		return t, err
+	}
+	if t.redacted, err = home.LoadTable[item.ResourceID, redacting.Watch](h, "redacted.json"); err != nil {
+		return t, err
+	}
+	if t.leads, err = home.LoadTable[authority.SpaceID, hostclock.Comparison](h, "hostclocks.json"); err != nil {
+		return t, err
+	}
+	if t.networks, err = home.LoadTable[string, nearby.Approval](h, "nearby.json"); err != nil {
+		return t, err
+	}
+	if t.members, err = members.Load(h); err != nil {
 		return t, err
 	}
 	if t.card, err = self.LoadCard(h); err != nil {

@@ -152,7 +152,7 @@ func TestACopyComesDownOnceNobodyWatchesItsOriginalInAnotherSpace(t *testing.T) 
 			n.reporter.Write("paper:after.md", "It has moved.", client.Saved)
 			n.editor.AwaitText("paper:after.md", "It has moved.")
 			archivist.AwaitText("archive:story.md", "A story.")
-			must(n.editor.Running.Publishing.WithdrawDue(ctx, located(t, n.editor, "paper:after.md").Scope.Space))(t)
+			must(n.editor.Running.Publishing.WithdrawDue(ctx, located(t, n.editor, "paper:after.md").Scope.Space, nil))(t)
 			if len(n.public()) != 1 {
 				t.Fatal("it came down while its mover was in both spaces")
 			}

@@ -18,11 +18,13 @@ import (
 func (p *Peer) runUpkeep(ctx context.Context) {
 	p.life.Go(p.guestKeeper.Run)
 	p.life.Go(p.lateCuts.Run)
+	p.life.Go(p.Redacting.Run)
 	p.life.Go(p.neighbours.Update)
+	p.life.Go(p.Nearby.Run)
 	p.life.Go(func(ctx context.Context) { p.Devices.KeepSeekingHosts(ctx, p.config.ReviewEvery) })
 	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
-	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
-	p.watchTrails(p.erased, "noting erased documents' histories", func(ctx context.Context, space authority.SpaceID) ([]vault.Trail, error) {
+	p.watchTrails(p.pinned, "moving pins", trails.Whole(p.Documents.MovePins))
+	p.watchTrails(p.erased, "noting erased documents' histories", func(ctx context.Context, space authority.SpaceID, _ trails.Only) ([]vault.Trail, error) {
 		if err := p.Publishing.EraseCopiesOfErased(ctx, space); ctx.Err() == nil {
 			p.life.LogFailure("erasing the public copies of erased versions", err)
 		}
@@ -64,6 +66,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 				p.life.LogFailure("introducing this device", p.Spaces.Introduce(space))
 				p.life.LogFailure("finishing a deletion", p.Erasing.FinishDeletions(space))
 				p.Hosting.IntroduceHosts(ctx, space)
+				p.Preparing.Report(space)
 			}
 			if time.Since(timesSaved) > saveSyncTimesEvery {
 				p.Arrival.SaveSyncTimes()
@@ -72,19 +75,29 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			p.tendHandouts()
 			review.Reset(jittered())
 			continue
+		case <-p.Nearby.Moved:
+			p.neighbours.Update(ctx)
+			if p.hasMoved() {
+				p.Spaces.ForgetIntroductions()
+				p.upkeep.MarkAll()
+			}
+			continue
 		case <-p.upkeep.Due():
 		}
 		spaces := p.upkeep.Take(p.node.Spaces)
 		for _, space := range spaces {
 			p.life.LogFailure("finishing retirements", p.Devices.FinishRetirements(space))
 			p.life.LogFailure("enrolling this person's devices", p.ledger.EnrolOwnDevices(space))
+			p.life.LogFailure("following the list of members", p.Members.FollowByDefault(space))
 			p.life.LogFailure("repeating a limit on history", p.Retention.Adopt(space))
 			p.life.LogFailure("finishing a deletion", p.Erasing.FinishDeletions(space))
 			_, err := p.Access.EndGrantsToDeleted(space)
 			p.life.LogFailure("ending a deleted group's access", err)
+			p.life.LogFailure("starting later rules", p.upgrading.Review(space))
 			p.originals.Review(space)
 			p.pinned.Review(space)
 			p.guestKeeper.Review(space)
+			p.Preparing.Report(space)
 			p.life.LogFailure("introducing this device", p.Spaces.Introduce(space))
 		}
 		p.life.LogFailure("remembering spaces", p.Joining.RememberSpaces(spaces))

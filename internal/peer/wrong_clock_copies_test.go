@@ -16,8 +16,8 @@ func setClock(t *testing.T, p *testnet.Peer, wrong time.Duration) {
 	p.Config.ClockError = wrong
 	space := located(t, p.Start(), "news:story.md").Scope.Space
 	until(t, "the comparison", func() bool {
-		_, lead := p.Running.Door.LateCuts.Now(space)
-		return (lead + wrong).Abs() < clockTolerance
+		now := p.Running.Door.LateCuts.Now(space)
+		return !now.Unsure && (now.Lead+wrong).Abs() < clockTolerance
 	})
 }
 
@@ -49,6 +49,50 @@ func TestAWrongClockDoesNotChangeWhichRedactionsReachACopy(t *testing.T) {
 			if text := cutAgain(t, n.ana, story, copied); text != tipBlanked {
 				t.Errorf("the copy reads %q", text)
 			}
+		})
+	}
+}
+
+func TestAClockThatIsSetBackOfflineDoesNotMakeALaterEditEarlier(t *testing.T) {
+	const story, copied = "news:story.md", "news:copy.md"
+	testnet.Virtual(t, func(t *testing.T) {
+		n := colleaguesIn(t)
+		n.begin(tipNamed)
+		n.ben.Stop()
+		copyAs(t, n.ana, story, copied)
+		link := must(n.ana.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc(story), Wait: client.Replicated}))(t).Link
+		time.Sleep(time.Minute)
+		n.ben.Config.ClockError = -time.Hour
+		whileOffline(n.ben, func() { n.ben.Write(story, tipCut, client.Local) })
+		n.ben.Start()
+		n.ana.AwaitText(story, tipCut)
+		time.Sleep(time.Minute) // Nothing shows that it has been looked at.
+		n.ana.AwaitText(copied, tipNamed)
+		paper{T: t, intern: n.cat}.serves(link, tipNamed)
+	})
+}
+
+func TestOnTheWordOfOneClockACopyIsHeldAndNotBlanked(t *testing.T) {
+	for _, space := range []string{"news", "bare"} {
+		testnet.RunVirtual(t, map[string]string{"news": "after a reboot", "bare": "without hosts"}[space], func(t *testing.T) {
+			n, story, copied := colleaguesIn(t), space+":story.md", space+":copy.md"
+			if space == "bare" {
+				must(n.ana.CreateSpace(t.Context(), client.SpaceRequest{Name: space, NoHosts: true}))(t)
+				n.ana.Share(n.ben, space, client.Write)
+			}
+			n.ana.Write(story, tipNamed, client.Saved)
+			n.ben.AwaitText(story, tipNamed)
+			time.Sleep(time.Minute)
+			copyAs(t, n.ana, story, copied)
+			n.ben.AwaitText(copied, tipNamed)
+			time.Sleep(time.Minute)
+			booted := time.Now()
+			n.ben.Config.ClockError, n.ben.Config.Uptime = -time.Hour, func() (string, time.Duration) { return "again", time.Since(booted) }
+			whileOffline(n.ben, func() { n.ben.Write(story, tipCut, client.Local) })
+			n.ben.Start()
+			review(t, n.ana, n.awaitHeld(copied, tipNamed), true)
+			time.Sleep(time.Minute)
+			n.ben.AwaitText(copied, tipNamed)
 		})
 	}
 }

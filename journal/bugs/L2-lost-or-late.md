@@ -25,6 +25,6 @@ The backlog had not reached every reader when the tool stopped looking.
 
 ## Left
 
-- The whole network has not been run again, so those 891 are not known to have been late. One machine cannot stand in for it.
+- [The whole network](../where-the-time-goes.md#the-checks) has since run once, and `nothing-lost` passed. What became of those 891 is still not known, since that run's disks are gone.
 - Reading back stops after 20 s, and a reader that is behind waits before it refuses. So an overloaded run reads few writes, though it looks for every one in the holdings.
 - The checker cannot see which blobs of its ancestors a version uses, so it asks for all. Nor does it see a host drop a spent envelope.

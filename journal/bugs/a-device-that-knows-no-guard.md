@@ -13,7 +13,17 @@
 - **The only peer in reach.** If a device was given that peer as its way in, it calls it openly. A guarded peer looks like any other to it, and refusing would end recovery in a network of one.
 - **A mailbox on a guarded host.** Every sender works out its place from the person's ID and the directory. To skip a host they must all be told to, which names the source's hosts to everyone. Left alone, the host gets her mailbox as it gets anyone's, with no address.
 
+## The home peer that has not heard
+
+A computer trusts the one home peer that answers, and called the host openly if another computer's guard had yet to reach that peer.
+
+| Option | Outcome |
+|---|---|
+| Write to most home peers, and read from most before each first call | Not built. Every first call of a host would wait for two more handshakes, and those peers would see the everyday key at this address |
+| Hand the list to each home peer under a throwaway key | Not built. It names the person, from an address that one of them may know an alias by |
+| The attached home peer says when its fellows have the list | Chosen. A source's link waits for that (`TestASourceGetsNoLinkBeforeEveryHomePeerHasTheGuard`), and no call costs more |
+
 ## What remains
 
-A computer trusts the one home peer that answers. If another computer's guard has yet to reach that peer, it calls the host openly. So does a link that is answered then, if it happens to name that host. The alias then stops calling the host, and `status` says so.
-Closing that takes the agreement of all the person's computers before each new host, and one that stayed off would hold up the rest.
+A home peer that was down or could not write is left out, and lacks the guard for a moment when it is back. A host that joins the source's space later is guarded without this wait, and so is a link that is replaced offline.
+If the host is called openly, the alias stops calling it, and `status` says so.

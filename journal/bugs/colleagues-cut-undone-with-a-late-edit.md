@@ -5,4 +5,4 @@
 - **Cause.** The colleague's version was set aside and could not be made again, and the document went back to the text before both.
 - **Fix.** Such a document has no text until a writer who knows of the removal has gone on with it. A device that cannot make the change again disputes the late edit, so a person chooses. After a move, the change is made again at the old place and follows. If it cannot be, it follows with the late work in it, since no dispute reaches the new place.
 - **Test.** `TestAColleaguesChangeThatCannotBeKeptLeavesTheDocumentWithoutAText`, `TestAColleaguesChangeOnALateEditFollowsAMove` and `TestBuildingOnALateEditUnawaresDoesNotApproveIt`.
-- **What is left.** If another writer has edited the earlier text since the removal, that is current for the seconds until a writer's device has made the change again.
+- **What is left.** If another writer has edited the earlier text since the removal, that is current for the seconds until a writer's device has made the change again. Its present readers had that text already. It is kept from new ones meanwhile, as `TestANewcomerGetsNoNameWhoseRedactionIsYetToBeMadeAgain` shows.

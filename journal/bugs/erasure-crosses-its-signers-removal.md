@@ -10,5 +10,6 @@
   A model tester found three more ways to undo an agreed one. The space got a host: such an order now stays with the owners' devices. A colleague became an owner: without hosts, every device now stores when a cut came. The consent was of release 0.6.0: it is now signed again with a date.
 - **Options that lost.** Believing any consent would let a removed admin erase next to an owner's forgotten laptop. Believing the dismissed hosts alone would let a removed admin who ran the host destroy the space at any later time.
 - **What remains.** If no remaining member's device had reported it with a date, only removed peers speak for the order, and it is not carried out. The owner gets the same items if they signed it all after their removal. Devices give no such report in a space of over 1,024, and a source's gives no date.
+- **No design removes that.** If the abandoned hosts never return, every remaining peer holds just what it would if nobody had erased anything. If one returns, to obey it would let a removed admin and a seized host destroy any document later. Calling an erasure confirmed only once a colleague's device has it would only change the word: it would be lost all the same, and no erasure could finish while colleagues are away. For a host that returns, this [was refuted](../limits-tried.md#those-that-were-refuted).
 - **Cost.** The two dates come from two devices' clocks. One that is wrong by more than the gap between the erasure and the removal decides wrongly.
 - **Tests.** `sim/erase_late_test.go`.

@@ -7,3 +7,4 @@
 - **Cost.** A rewording in one copy shows as `[...]` in the other, until someone deletes one of them. That goes for copies that release 0.6.0 made too.
 - **What remains.** If no device has both copies, nothing can carry a cut.
 - **Tests.** `TestACutReachesARivalCopyAfterTheMovesHaveMet`, `TestACutReachesARivalCopyThoughNeitherMoverReachesBoth`.
+- **Since then** this fix and its tests have been replaced: [of two moves, one stands](../one-move-stands.md).

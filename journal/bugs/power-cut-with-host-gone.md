@@ -8,4 +8,4 @@
 
 **Not fixed.** [A pact that expires](../waits-for-a-person.md#the-pact) was tried and undone.
 
-**Test.** `TestKnownIssueAHostThatLosesPowerWhileAnotherIsGoneWaitsForAPerson`.
+**Test.** `TestLimitAHostThatLosesPowerWhileAnotherIsGoneWaitsForAPerson`.

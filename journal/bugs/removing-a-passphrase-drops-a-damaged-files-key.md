@@ -9,6 +9,7 @@
 **Fix.** One table, `layout`, says how each entry of a home is sealed and whether it is an only copy. Converting and checking both walk it. The removal is refused while an only copy is damaged, and names it. A start that finishes a removal checks again.
 A log is not checked. It keeps all but its damaged entries and reports those itself, and old damage in it would refuse the removal for good.
 
-**What remains.** If the first 19 bytes of a file are damaged between the command's check and the end of the rewriting, it passes for plain.
+**Damage to a file's start.** After the command's check some files may be plain, so one that did not begin as a sealed file does passed for plain. Looking for more of the header would miss a zeroed sector. The removal now stores, sealed, the hash of each only copy before it rewrites any, and takes for plain only those.
+A removal that an earlier release began has no such list, and goes by the header.
 
 **Tests.** `TestAPassphraseStaysWhileAnOnlyCopyIsDamaged`, `TestTheKeyOutlastsDamageThatComesWhileAPassphraseIsRemoved` and `TestTheLayoutNamesEveryFileOfAUsedHome`.

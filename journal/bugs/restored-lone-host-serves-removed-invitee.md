@@ -12,4 +12,7 @@
 
 **Cost.** Such a space stays paused until each of their devices has been online, or someone releases the host.
 
-**What remains.** After a snapshot, which leaves no trace, or a backup from before it had the space, it waits only for the admins. And a member's retirement of her own device can still be forgotten, if she may not invite.
+**A member's retirement of her own device** could still be forgotten, if she may not invite. Waiting for every member after a restore would stop a large space for good. So the wait is on the other side: with one host, such a retirement is pending until an admin's device has voted that it has it. The host obeys it at once, and the two devices need not be online together.
+That costs each admin's device one vote for each retirement, in a space with one host. The test is `TestARestoredOnlyHostForgetsNoConfirmedRetirementOfAMembersDevice`.
+
+**What remains.** After a snapshot, which leaves no trace, or a backup from before it had the space, it waits only for the admins.

@@ -12,4 +12,8 @@
 
 **Cost.** If such a peer is gone for good, removals stay pending for the rest of the old lease.
 
-**What remains.** Nobody waits for a relay, which keeps writes for 10 minutes, or for a former host where the old lease was `none`.
+**Relays** cast no votes, so nobody can wait for one to hear. A relay is of no use without its host, so it now serves for 60 s at most, whatever the lease (`TestARelayServesByNoLongLease`). After a change to less than that, a removal waits those 60 s in a space with relays.
+
+**What remains.** Nobody waits for a former host where the old lease was `none`. One that is disconnected and still serves sends the others just what a dead one does, which is nothing, and by the owner's choice no time ends its right to serve.
+So a rule must either call a removal confirmed while such a host may serve, or never confirm one again once a host has died. Only a person can know which it is.
+That is no limit, since [the owner could be asked](../limits-tried.md#those-that-were-refuted).

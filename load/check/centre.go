@@ -42,7 +42,7 @@ func (t *trial) judgeFaults() {
 // judgeProgress checks that one write was saved and delivered in time, as far as it could be.
 func (t *trial) judgeProgress(c *content, w *write, holders map[*peerHistory]bool, start, faultEnd int64) {
 	hosts, deadline := t.hostsAt(start), start+int64(stall)
-	inReach := slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool { return !t.run.linked(c.Author, host, start, stall) })
+	inReach := slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool { return !t.linked(c.Author, host, start, stall) })
 	leased := t.leased(c.Author, hosts, inReach, start)
 	// A step that ended in time is evidence whatever was in reach.
 	expect := func(done int64, possible bool, step string, other identity.DeviceID) {
@@ -57,12 +57,17 @@ func (t *trial) judgeProgress(c *content, w *write, holders map[*peerHistory]boo
 	canSave, whole := len(inReach) > 0, !t.run.partitioned(start, stall)
 	for p := range holders {
 		if p.device != c.Author {
-			possible := (leased || slices.Contains(hosts, p.device)) && t.run.linked(c.Author, p.device, start, stall)
-			canSave = canSave || whole && possible
+			possible := (leased || slices.Contains(hosts, p.device)) && t.linked(c.Author, p.device, start, stall)
+			canSave = canSave || whole && possible && t.receiptSaves(p.device, c, hosts)
 			expect(t.storedAt(c, p.device), possible && !t.goneBy(c, deadline), "delivered to", p.device)
 		}
 	}
 	expect(w.savedAt, canSave, "saved on", c.Author)
+}
+
+// receiptSaves reports whether a peer's receipt would make a write saved. A device's counts only if it may write there too, or in a space without hosts for an owner's write.
+func (t *trial) receiptSaves(peer identity.DeviceID, c *content, hosts []identity.DeviceID) bool {
+	return slices.Contains(hosts, peer) || t.all.DeviceLevel(peer, c.Scope) >= model.Write || len(hosts) == 0 && t.all.OwnersDevice(c.Author)
 }
 
 // leased reports whether those who would pass an author's write on to other devices, the
@@ -80,8 +85,8 @@ func (t *trial) leased(author identity.DeviceID, hosts, inReach []identity.Devic
 	}
 	renewed := start + int64(stall-leaseKept)
 	return !slices.ContainsFunc(senders, func(sender identity.DeviceID) bool {
-		met := slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool { return !t.run.linked(sender, host, renewed, 0) })
-		return 2*len(met) <= len(hosts) || !t.run.linked(sender, sender, renewed, leaseKept) // a lease ends with its process
+		met := slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool { return !t.linked(sender, host, renewed, 0) })
+		return 2*len(met) <= len(hosts) || !t.linked(sender, sender, renewed, leaseKept) // a lease ends with its process
 	})
 }
 

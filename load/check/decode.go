@@ -16,6 +16,7 @@ var kinds = map[authority.Kind]model.Kind{
 	authority.KindGrant: model.Grant, authority.KindRevoke: model.Revoke, authority.KindRemove: model.Remove,
 	authority.KindRetire: model.Retire, authority.KindSetting: model.Setting, authority.KindHorizon: model.Horizon,
 	authority.KindSuccession: model.Succession, authority.KindPolicy: model.Policy, authority.KindRoster: model.Roster,
+	authority.KindFollow: model.Follow,
 }
 
 var levels = map[authority.Level]model.Level{
@@ -37,6 +38,10 @@ func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
 		Keep: plainIDs(r.Keep()), Overrides: plainIDs(r.Overrides()), OverridesPast: r.OverridesPast(), Lease: time.Duration(r.Lease()) * time.Second,
 		Trustees: plainIDs(r.Charter().Trustees.People), Need: r.Charter().Trustees.Need + r.Policy().Hosts, Term: r.Term(), Follows: plainIDs(r.Follows()), Approvers: plainIDs(r.Approvers()),
 		Learner: r.Learner(), Hosts: plainIDs(r.ApprovingHosts()), Replaceable: plainIDs(r.Policy().Replaceable),
+	}
+	m.Team, m.Lifts, m.MemberList = r.Team(), r.Lifts(), r.Followed()
+	if s := r.Suspension(); s != nil {
+		m.MemberList, m.Suspension = s.List, s.Number
 	}
 	if roster := r.Roster(); roster.Number > 0 {
 		m.Term, m.Number, m.After, m.Listed, m.Electors = roster.ID(), roster.Number, roster.Follows, plainIDs(roster.Hosts), plainIDs(r.Electors())

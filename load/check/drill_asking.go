@@ -155,6 +155,9 @@ func (d *drill) askAboutSpace(ctx context.Context) error {
 		d.found.expect(slices.Equal(heard[0], heard[1]), NoMetadata, "peer %v tells an outsider %.70s of a real space and %.70s of a made-up one",
 			short(to.device), strings.Join(heard[1], " "), strings.Join(heard[0], " "))
 	}
+	if err := d.reportInVain(ctx, NoMetadata, "an outsider", d.stranger, nil, d.story); err != nil {
+		return err
+	}
 	for _, host := range d.localHosts {
 		_, err := host.Client.ReadAll(ctx, d.story.name, "")
 		d.found.expect(err != nil, KeysToReaders, "host %v can read a private document", short(host.Peer.Device))
@@ -162,7 +165,7 @@ func (d *drill) askAboutSpace(ctx context.Context) error {
 	return nil
 }
 
-// overhear returns all that a peer says to a stranger who opens a space and asks to compare it.
+// overhear returns all that a peer says to a stranger who opens a space and asks and tells about it.
 func (d *drill) overhear(ctx context.Context, to target, space authority.SpaceID) (heard []string, err error) {
 	p, err := dialPuppet(ctx, d.run.Network, newDevice(), to)
 	if err != nil {
@@ -178,6 +181,7 @@ func (d *drill) overhear(ctx context.Context, to target, space authority.SpaceID
 	p.say(spaceChannel, &protocol.Heads{Standing: protocol.Ready, Ask: true})
 	p.say(spaceChannel, &protocol.Compared{Set: protocol.Set{Scope: space.Root()}, Ask: true})
 	p.say(spaceChannel, &protocol.Want{IDs: []item.ID{d.story.ID}})
+	d.report(p, space, d.story.ID, identity.NewSeed())
 	p.say(0, &protocol.Fetch{Blob: identity.NewSeed()})
 	note := func(m protocol.Message) bool {
 		if _, last := m.(*protocol.Absent); last {

@@ -61,7 +61,7 @@ func (d *drill) askAsRemoved(ctx context.Context, as *identity.Device, heads []a
 			}
 		}
 	}
-	return nil
+	return d.reportInVain(ctx, RemovalEndsNews, "a removed person", as, heads, later)
 }
 
 // backdate has the removed insider edit the story as if it had not heard.

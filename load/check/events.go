@@ -37,6 +37,7 @@ const (
 	evEvicted   // A: item whose blobs were dropped
 	evDestroyed // A: item that an erasure took
 	evForgotten // A: item without blobs that is no longer listed
+	evParked    // A: space, C: unparked
 	evAccepted  // A: from, B: item of a receipt
 
 	// Frames seen by the transport. A is the receiver.
@@ -47,6 +48,7 @@ const (
 	evSentSpace   // B: space
 	evSentReceipt // B: item
 	evSentForward // B: item that a relay is to pass on
+	evSentWord    // B: a record of a vote or a confirmation, once the peer has parked any space
 	evSentDate    // B: item of a dated receipt that is shown
 
 	// Answers that claimed to be current. A is when the question was asked, and the data starts with its scope.
@@ -68,7 +70,8 @@ const (
 	flagConfirmed
 	flagLight
 	flagUnfinished // a piece that more follow
-	flagStray      // a piece whose receiver was not sent the first
+	flagUnparked
+	flagStray // a piece whose receiver was not sent the first
 )
 
 func flagIf(on bool, flag uint32) uint32 {

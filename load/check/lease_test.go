@@ -252,3 +252,24 @@ func TestDeliveryInAPartitionIsDueOnlyUnderALease(t *testing.T) {
 		"no host and no lease": func(s story) { s.stallApart(leaseTime, false) },
 	})
 }
+
+// saveAmong has every host down, and one colleague in reach, who gets a write that is never saved.
+func (s story) saveAmong(level authority.Level) {
+	colleague := s.newDummy(Life{})
+	s.admit(colleague.Device, level)
+	colleague.catchUp()
+	colleague.keep(s.epoch)
+	s.writeOn(nil, colleague, s.host, s.second, s.third)
+	time.Sleep(time.Second)
+	began := time.Now()
+	near := func(id identity.DeviceID) bool { return id == s.owner.ID() || id == colleague.ID() }
+	s.run.Faults = []Fault{{HostDown, began, began.Add(time.Hour)}}
+	s.run.Linked = func(a, b identity.DeviceID, _, to time.Time) bool { return near(a) && near(b) || to.Before(began) }
+	time.Sleep(time.Second)
+	s.writeOn(nil, colleague)
+}
+
+func TestWithEveryHostDownASaveIsDueOnlyWithAWriterInReach(t *testing.T) {
+	playStories(t, NoCentre, true, map[string]func(story){"a writer": func(s story) { s.saveAmong(authority.Write) }})
+	playStories(t, NoCentre, false, map[string]func(story){"a reader": func(s story) { s.saveAmong(authority.Read) }})
+}

@@ -28,6 +28,8 @@ const (
 	staleAfter = 10 * time.Second
 	// moment is how long the drill listens for an answer that should not come.
 	moment = 200 * time.Millisecond
+	// nextBeat is how long it listens for one that would wait for a heartbeat.
+	nextBeat = time.Second + moment
 	// quiet is how long histories must stand still before peers are questioned.
 	quiet = time.Second
 	// callTimeout bounds one call to a peer's API.

@@ -49,8 +49,10 @@ type machine struct {
 type space struct {
 	id      authority.SpaceID
 	firstAt int64
-	records []*record
-	items   []*content
+	// raisedAt is when a raise was first seen, or zero.
+	raisedAt int64
+	records  []*record
+	items    []*content
 	// trails lists, for each life, its events that concern this space.
 	trails map[*life][]int32
 
@@ -187,6 +189,9 @@ func (m *machine) takeRecord(at int64, raw []byte) {
 		for _, device := range r.Chain {
 			m.devices[keyOf(device)] = device
 		}
+		if r.Raises() && (s.raisedAt == 0 || at < s.raisedAt) {
+			s.raisedAt = at
+		}
 		if r.Kind == model.Group {
 			m.scopes[keyOf(r.ID)] = scopeRef{r.ID, s}
 		}
@@ -254,6 +259,10 @@ func (m *machine) spaceOf(l *life, e history.Event) *space {
 		c = m.items[e.A]
 	case evSentItem, evSentReceipt, evSentForward, evSentDate, evAccepted:
 		c = m.items[e.B]
+	case evParked:
+		return m.spaces[e.A]
+	case evSentWord:
+		r = m.records[e.B]
 	case evSentScope:
 		return m.scopes[e.B].space
 	case evSaidInSync, evSaidList, evSaidText, evSaidAbsent, evSaidAccess:

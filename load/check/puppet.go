@@ -76,7 +76,7 @@ func (p *puppet) listen() {
 			return
 		}
 		switch m.(type) {
-		case *protocol.Beat, *protocol.Welcome:
+		case *protocol.Beat:
 		case *protocol.Ping:
 			p.say(0, &protocol.Pong{})
 		default:

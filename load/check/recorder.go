@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -33,6 +34,8 @@ type Recorder struct {
 	life    uint32
 	device  identity.DeviceID
 	begun   firstPieces
+	// parked is set once the peer has parked a space.
+	parked atomic.Bool
 }
 
 // Start begins a life. Give the peer the recorder's Tap, Audit and FS.
@@ -71,6 +74,9 @@ func (r *Recorder) Audit(a replicate.Audit) {
 		r.add(history.Event{Kind: evForgotten, A: keyOf(a.ID)}, nil)
 	case replicate.AuditErased:
 		r.add(history.Event{Kind: evErased, A: keyOf(a.Space), B: keyOf(a.Scope)}, nil)
+	case replicate.AuditParked:
+		r.parked.Store(true)
+		r.add(history.Event{Kind: evParked, A: keyOf(a.Space), C: flagIf(a.Void, flagUnparked)}, nil)
 	case replicate.AuditReceipt:
 		r.add(history.Event{Kind: evAccepted, A: keyOf(a.Peer), B: keyOf(a.ID)}, nil)
 	}
@@ -113,6 +119,11 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		}
 		sent(evSentHeads, 0, list)
 	}
+	sentWord := func(about []authority.RecordID) {
+		if len(about) > 0 && r.parked.Load() {
+			sent(evSentWord, keyOf(about[0]), nil)
+		}
+	}
 	switch m := m.(type) {
 	case *protocol.Item:
 		flags := r.tapItem(keyOf(to), m.Item, whole, m.Flags&protocol.Bare != 0 && len(m.Payload) == 0 || m.Item.CheckPayload(m.Payload) == nil)
@@ -134,6 +145,7 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 	case *protocol.Votes:
 		for _, v := range m.List {
 			sentIDs(v.Heads, v.Withheld, v.Void)
+			sentWord(v.Heads)
 		}
 	case *protocol.Heads:
 		sentIDs(m.Heads, m.Landmarks, m.BeforeGrants)
@@ -141,17 +153,24 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		sentIDs(m.Cuts, m.Changes)
 	case *protocol.Checked:
 		sentIDs(m.Kept, m.Confirmed)
+		sentWord(slices.Concat(m.Kept, m.Confirmed))
 	case *protocol.Open:
 		sent(evSentSpace, keyOf(m.Space), nil)
 	case *protocol.Compare:
 		sent(evSentScope, keyOf(m.Set.Scope), nil)
 	case *protocol.Compared:
 		sent(evSentScope, keyOf(m.Set.Scope), nil)
+	case *protocol.Progress:
+		for _, note := range m.Notes {
+			sent(evSentScope, keyOf(note.Set.Scope), nil)
+		}
 	case *protocol.Coming:
 		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.Skip:
 		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.Hint:
+		sent(evSentScope, keyOf(m.Scope), nil)
+	case *protocol.Reached:
 		sent(evSentScope, keyOf(m.Scope), nil)
 	case *protocol.Preview:
 		sent(evSentScope, keyOf(m.Scope), nil)
@@ -177,7 +196,7 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 			sent(evSentReceipt, keyOf(id), nil)
 		}
 	case // No check reads these. They keep up a connection or a channel,
-		*protocol.Hello, *protocol.Welcome, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Same, *protocol.Update, *protocol.SetMode, *protocol.Close,
+		*protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Same, *protocol.Update, *protocol.SetMode, *protocol.Close,
 		*protocol.Renew, *protocol.Renewed, *protocol.Met, *protocol.Clock, *protocol.FeedFrom, *protocol.Carry, *protocol.Load,
 		// ask or refuse,
 		*protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.WantVotes, *protocol.Fetch,

@@ -71,6 +71,9 @@ type replay struct {
 	life *life
 	view *model.View
 
+	// parked is set while this life has parked the space.
+	parked bool
+
 	// What this life holds.
 	held      map[*content]bool
 	copies    bareCopies
@@ -103,7 +106,7 @@ func (t *trial) replay(p *peerHistory) {
 			clear(r.reliedOn)
 			clear(r.itemDurable)
 		}
-		r.life, r.view, r.reminded = l, r.rules.NewView(), false
+		r.life, r.view, r.reminded, r.parked = l, r.rules.NewView(), false, false
 		r.held, r.cuts, r.unwritten, r.lastSent = map[*content]bool{}, nil, map[key]bool{}, map[audience]cutSend{}
 		r.copies = bareCopies{map[*content]bool{}, map[item.ResourceID]int{}}
 		r.orders = newOrders()
@@ -161,8 +164,11 @@ func (r *replay) step(e history.Event, earlier map[*record]bool) {
 		}
 	case evAccepted:
 		r.accepted(e, m.items[e.B])
+	case evParked:
+		r.parked = e.C&flagUnparked == 0
 	default:
 		r.remind(earlier)
+		r.judgeParked(e, m.device(e.A))
 		r.sent(e, m.device(e.A))
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/identity/memberlist"
 	"harborline/load/check/model"
 )
 
@@ -147,6 +148,68 @@ func (g *tangle) nextOfHosts() []byte {
 	return d.Encode(signer)
 }
 
+// nextOfMembers is next for a history with suspensions and teams. Each proof is for one of the lists, and one of the people.
+func (g *tangle) nextOfMembers(lists []memberlist.ID, proofs [][]byte) []byte {
+	r, err := authority.ParseTrusted(g.next())
+	if err != nil {
+		return nil
+	}
+	signer := slices.IndexFunc(g.devices, func(d *identity.Device) bool { return d.ID() == r.Signer() })
+	d := authority.Draft{
+		Kind: r.Kind(), Space: r.Space(), Seen: r.Seen(), DeviceRecord: r.DeviceRecord(), Via: r.Via(), Scope: r.Scope(),
+		Person: r.Person(), Level: r.Level(), CanShare: r.CanShare(), Overrides: r.Overrides(), Keep: r.Keep(),
+	}
+	switch {
+	case r.Kind() == authority.KindSetting || r.Kind() == authority.KindGroup && len(g.held) < 20:
+		d.Kind, d.Via, d.Scope, d.Basis = authority.KindFollow, authority.RecordID{}, authority.ScopeID{}, new(pick(g.Rand, lists))[:]
+	case r.Kind() == authority.KindRemove:
+		d.Basis, d.Scope = pick(g.Rand, proofs), d.Space.Root()
+		d.Person = must(memberlist.ParseTrustedProof(d.Basis)).Person
+	case r.Kind() != authority.KindGrant || r.Person() == identity.PersonID{}:
+		return r.Bytes()
+	case r.Level() == authority.Hold:
+		d.CanShare = false
+	default:
+		d.Lifts, d.OverridesPast = uint64(g.IntN(3)), g.IntN(4) == 0
+		d.Basis = pick(g.Rand, [][]byte{nil, lists[0][:], lists[0][:], lists[1][:]})
+	}
+	return d.Encode(g.devices[signer])
+}
+
+func TestModelAgreesWithTheProductOnSuspensionsAndTeams(t *testing.T) {
+	devices := tangleDevices()
+	var lists []memberlist.ID
+	var proofs [][]byte
+	for i := range byte(2) {
+		first := memberlist.Statement{Kind: memberlist.Charter, Under: memberlist.ID{1, i}, Keepers: []identity.PersonID{devices[0].Person()}}
+		list := must(memberlist.New(must(memberlist.Sign(first, devices[0]))))
+		for _, d := range devices {
+			must(list.Add(must(list.Suspend(d.Person(), devices[0]))))
+			proofs = append(proofs, list.Prove(d.Person()))
+		}
+		lists = append(lists, list.ID())
+	}
+	genesis := must(authority.Genesis(devices[0], nil, [32]byte{1}))
+	var byHosts, byLeads int
+	for seed := range 3 * uint64(*tangles) {
+		g := &tangle{rand.New(rand.NewPCG(seed, 1)), devices, must(authority.New(genesis)), []*authority.Record{genesis}, seed%4 == 0}
+		compareWithModel(t, seed, g, g.grow(func() []byte { return g.nextOfMembers(lists, proofs) }))
+		for _, x := range g.graph.Grants() {
+			if x.EndedBy == nil || g.graph.Record(x.EndedBy.ID).Via() == (authority.RecordID{}) {
+				continue
+			}
+			if via := g.graph.Record(g.graph.Record(x.EndedBy.ID).Via()); x.EndedBy.Suspended == x.To.Person && via.Level() == authority.Hold {
+				byHosts++
+			} else if via.Team() == x.Team && x.Team != (authority.TeamID{}) && via.Level() < authority.Admin && x.Via == (authority.RecordID{}) && x.EndedBy.By != x.To.Person {
+				byLeads++
+			}
+		}
+	}
+	if byHosts == 0 || byLeads == 0 {
+		t.Errorf("hosts suspended %d grants, and leads cut %d that did not come through them", byHosts, byLeads)
+	}
+}
+
 // succeed follows any term, or repeats one with other approvals.
 func (g *tangle) succeed(d authority.Draft) []byte {
 	term := g.graph.Record(g.some(func(r *authority.Record) bool { return len(r.Owners()) > 0 }))
@@ -168,30 +231,39 @@ func (g *tangle) succeed(d authority.Draft) []byte {
 	return d.Encode(g.devices[0])
 }
 
-// The model and the product were written apart, from the same text.
-func TestModelAgreesWithTheProduct(t *testing.T) {
-	var devices []*identity.Device
+func tangleDevices() (devices []*identity.Device) {
 	for person := range byte(5) {
 		recovery := identity.RecoveryFromSeed([32]byte{1, person})
 		devices = append(devices, identity.DeviceFromSeed(recovery, [32]byte{2, person}), identity.DeviceFromSeed(recovery, [32]byte{3, person}))
 	}
+	return devices
+}
+
+// grow adds what it can of some new records, and returns all that were offered.
+func (g *tangle) grow(next func() []byte) []*authority.Record {
+	offered := slices.Clone(g.held)
+	for range 150 {
+		if r, err := authority.ParseTrusted(next()); err == nil && !g.graph.Has(r.ID()) {
+			if offered = append(offered, r); g.graph.Add(r) == nil {
+				g.held = append(g.held, r)
+			}
+		}
+	}
+	return offered
+}
+
+// The model and the product were written apart, from the same text.
+func TestModelAgreesWithTheProduct(t *testing.T) {
+	devices := tangleDevices()
 	genesis := must(authority.Genesis(devices[0], nil, [32]byte{1}))
 	appointed := 0
 	for seed := range 2 * uint64(*tangles) {
 		g := &tangle{rand.New(rand.NewPCG(seed, 0)), devices, must(authority.New(genesis)), []*authority.Record{genesis}, seed%2 == 0}
-		offered := []*authority.Record{genesis}
 		next := g.next
 		if seed >= uint64(*tangles) {
 			next = g.nextOfHosts
 		}
-		for range 150 {
-			if r, err := authority.ParseTrusted(next()); err == nil && !g.graph.Has(r.ID()) {
-				if offered = append(offered, r); g.graph.Add(r) == nil {
-					g.held = append(g.held, r)
-				}
-			}
-		}
-		compareWithModel(t, seed, g, offered)
+		compareWithModel(t, seed, g, g.grow(next))
 		for _, r := range g.held {
 			if grant, ok := g.graph.Describe(r.ID()); ok && r.ByHosts() && grant.EndedBy == nil {
 				appointed++

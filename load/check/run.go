@@ -29,6 +29,8 @@ const (
 	HostDown FaultKind = iota + 1
 	// Partition is a split of the network.
 	Partition
+	// Upgrade is the time in which peers of two releases run together.
+	Upgrade
 )
 
 // Fault is one interval of trouble.
@@ -61,6 +63,8 @@ type Run struct {
 	// Network carries the drill's own connections. The default is TCP.
 	Network wire.Network
 	Faults  []Fault
+	// Upgrades has when each peer stopped to be upgraded, if they were.
+	Upgrades map[identity.DeviceID]time.Time
 	// Linked reports whether two peers, on any machines, were running, caught up
 	// and on the same side for a whole interval. It is false for a device that
 	// has no peer, and may be asked about a peer and itself.

@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"harborline/internal/net/wire"
 )
 
 // segment is one write in flight.
@@ -141,6 +143,22 @@ func (c *conn) Write(p []byte) (int, error) {
 		c.send(bytes.Clone(p), time.Now().Add(c.port.fabric.delay))
 	}
 	return len(p), nil
+}
+
+// TryWrite takes what Write would take without waiting.
+func (c *conn) TryWrite(p []byte) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.closed || c.failed != nil || c.inFlight >= window || len(p) == 0:
+		return 0
+	case c.direct():
+		n := wire.TryWrite(c.Conn, p)
+		c.port.line.sent.Add(int64(n))
+		return n
+	}
+	c.send(bytes.Clone(p), time.Now().Add(c.port.fabric.delay))
+	return len(p)
 }
 
 func (c *conn) transmit(p []byte) (int, error) {

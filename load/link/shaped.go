@@ -76,6 +76,18 @@ func (s *shapedConn) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
+// TryWrite takes what there is room for.
+func (s *shapedConn) TryWrite(p []byte) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := min(s.maxUnsent-len(s.unsent), len(p))
+	if s.closed || s.failed != nil || n <= 0 {
+		return 0
+	}
+	s.offer(p[:n])
+	return n
+}
+
 // offer adds to what is unsent. It copies only what has to wait.
 func (s *shapedConn) offer(data []byte) {
 	if len(s.unsent) > 0 {

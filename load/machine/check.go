@@ -44,8 +44,15 @@ func (m *machine) check(ctx context.Context) error {
 		run.Faults = append(run.Faults, check.Fault{Kind: kind, From: m.start.Add(span.From), To: m.start.Add(span.To)})
 	}
 	for _, f := range m.plan.Faults {
-		if f.Role == workload.Community && f.Kind != workload.Wipe {
+		if f.Role == workload.Community && f.Kind != workload.Wipe && f.Kind != workload.Upgrade {
 			addFault(check.HostDown, f.Span)
+		}
+	}
+	if m.plan.Upgrades != nil {
+		addFault(check.Upgrade, plan.Span{From: slices.Min(m.plan.Upgrades), To: m.plan.End + plan.Settle})
+		run.Upgrades = map[identity.DeviceID]time.Time{}
+		for id, at := range m.plan.Upgrades {
+			run.Upgrades[m.plan.Device(plan.PeerID(id)).ID()] = m.start.Add(at)
 		}
 	}
 	for _, part := range m.plan.Partitions {

@@ -63,9 +63,12 @@ func (m *machine) followFaults(ctx context.Context, p *pack) error {
 			continue
 		}
 		cause := m.crash
-		if f.Kind == workload.Pause {
+		switch {
+		case f.Kind == workload.Pause:
 			cause = m.freeze
-		} else if f.Kind.IsFinal() {
+		case f.Kind == workload.Upgrade:
+			cause = m.upgrade
+		case f.Kind.IsFinal():
 			cause = m.retire
 		}
 		if err := cause(ctx, p, f); err != nil {

@@ -49,7 +49,9 @@ type machine struct {
 	sides []byte
 	// linksFree is set once the links' limits are lifted.
 	linksFree bool
-	summary   report.Summary
+	// worked is all that the workers have reported, in set-up and after the load too.
+	worked  worker.Counts
+	summary report.Summary
 }
 
 // Run does a machine's share of a run. Whatever happens, it leaves no process
@@ -76,6 +78,7 @@ func Run(ctx context.Context, options Options) (report.Summary, error) {
 		Format: report.Format, Workload: m.Workload, Plan: m.plan.Fingerprint(), RoundTrip: m.RoundTrip, RateFactor: m.RateFactor,
 		Control: m.Control, Machine: m.Index, Machines: len(m.Hosts), Cores: runtime.GOMAXPROCS(0),
 		Roles: map[workload.Role]*report.Usage{workload.Community: {}, workload.Device: {}}, Problems: map[string]int{},
+		Signature: timeSignature(), Vitals: measure.Vitals{},
 	}
 	m.makePacks()
 
@@ -131,7 +134,7 @@ func (m *machine) run(ctx context.Context, resumed *state) (err error) {
 
 func (m *machine) computeFigures() (err error) {
 	m.say("computing the figures")
-	if m.summary.Series, m.summary.Trace, err = measure.Analyse(m.plan, m.peers, m.summary.Outages, m.dirs.Records); err != nil {
+	if m.summary.Series, m.summary.Trace, err = measure.Analyse(m.plan, m.peers, m.summary.Outages, m.dirs.Records, m.summary.Vitals); err != nil {
 		return err
 	}
 	m.summary.Series[measure.Fsync] = &m.fsyncs
@@ -165,6 +168,7 @@ func (m *machine) supervise(ctx context.Context, resumed *state) error {
 	if m.OutsideFaults {
 		background.Go(func() { m.keepState(ctx) })
 	}
+	background.Go(func() { m.takeVitals(ctx) })
 	group, during := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.showProgress(during) })
 	group.Go(func() error { return m.probeDisk(during) })

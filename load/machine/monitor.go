@@ -24,6 +24,8 @@ func (m *machine) account(p *pack, proc *process, status worker.Status) {
 	for cause, n := range status.Problems {
 		m.summary.Problems[cause] += n - proc.status.Problems[cause]
 	}
+	m.worked.Add(delta, 1)
+	earlier := proc.status.Messages
 	proc.status = status
 	m.short.note(p, status.Short, m.now(), m.plan.End)
 	m.paused.note(p, status.Paused, m.now(), m.plan.End)
@@ -33,6 +35,12 @@ func (m *machine) account(p *pack, proc *process, status worker.Status) {
 	}
 	usage := m.summary.Roles[p.role]
 	usage.Add(delta, 1)
+	if usage.Messages == nil {
+		usage.Messages = map[string]int64{}
+	}
+	for kind, n := range status.Messages {
+		usage.Messages[kind] += n - earlier[kind]
+	}
 	p.cpu += delta.CPU
 	usage.BusiestCPU, usage.LargestMemory = max(usage.BusiestCPU, p.cpu), max(usage.LargestMemory, status.Memory)
 	usage.Memory = max(usage.Memory, m.live(p.role).Memory)
@@ -45,6 +53,8 @@ func (m *machine) live(role workload.Role) (sum worker.Status) {
 			sum.Online += p.process.status.Online
 			sum.Unloaded += p.process.status.Unloaded
 			sum.Waiting = cmp.Or(sum.Waiting, p.process.status.Waiting)
+			sum.Uplink.Wait = max(sum.Uplink.Wait, p.process.status.Uplink.Wait)
+			sum.Uplink.Capacity += p.process.status.Uplink.Capacity
 			sum.CPU += p.process.status.CPU
 			sum.Memory += p.process.status.Memory
 		}

@@ -52,8 +52,10 @@ type Options struct {
 	Verbose    bool
 
 	// Worker is the command that calls worker.Run.
-	Worker   []string
-	Progress io.Writer
+	Worker []string
+	// UpgradeFrom is the same for an earlier release, which a peer runs until its upgrade.
+	UpgradeFrom []string
+	Progress    io.Writer
 }
 
 // ParseHosts reads a list of addresses with commas between them, or a pattern
@@ -84,6 +86,8 @@ func (o Options) Validate() error {
 		return errUnsupported
 	case o.Index < 0 || o.Index >= machines:
 		return fmt.Errorf("--index is %d; with %d machines it must be from 0 to %d", o.Index, machines, machines-1)
+	case (o.UpgradeFrom != nil) != slices.ContainsFunc(o.Workload.Events, func(e workload.Event) bool { return e.Kind == workload.Upgrade }):
+		return errors.New("--upgrade-from and an upgrade event go together")
 	case o.RoundTrip < 0:
 		return errors.New("--rtt must not be negative")
 	case o.Control && o.OutsideFaults:

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline/internal/identity/memberlist"
 	"harborline/internal/peer"
 	"harborline/load/plan"
 	"harborline/load/worker"
@@ -33,6 +34,8 @@ type pack struct {
 	process *process
 	// cpu is what its processes used during the load.
 	cpu time.Duration
+	// upgraded is set once its next process is to be of the later release.
+	upgraded atomic.Bool
 }
 
 // process is one worker.
@@ -92,6 +95,16 @@ func (m *machine) spawn(p *pack) (_ *process, err error) {
 	for _, c := range m.plan.Cascades {
 		config.Editors = append(config.Editors, m.plan.Keys.Person(m.plan.Grants[c.Editor].Person).Person())
 	}
+	if m.plan.HasList() {
+		first, err := memberlist.Sign(m.plan.Charter(), m.plan.Device(m.plan.Keeper()))
+		if err != nil {
+			return nil, err
+		}
+		config.Charter = first.Bytes()
+	}
+	for _, s := range m.plan.Suspensions {
+		config.Suspended = append(config.Suspended, m.plan.Keys.Person(s.Person).Person())
+	}
 	if m.ProfileDir != "" {
 		config.Profile = filepath.Join(m.ProfileDir, p.name+".pprof")
 	}
@@ -100,8 +113,9 @@ func (m *machine) spawn(p *pack) (_ *process, err error) {
 		return nil, err
 	}
 	defer log.Close()
+	program := m.program(p)
 	// The buffer holds the commands that a paused worker has yet to read.
-	proc := &process{cmd: exec.Command(m.Worker[0], m.Worker[1:]...), commands: make(chan worker.Command, 2*len(m.plan.Partitions)+16), exited: make(chan struct{})}
+	proc := &process{cmd: exec.Command(program[0], program[1:]...), commands: make(chan worker.Command, 2*len(m.plan.Partitions)+16), exited: make(chan struct{})}
 	proc.cmd.Stderr, proc.cmd.Env = log, append([]string{fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), workerCores))}, os.Environ()...)
 	detach(proc.cmd)
 	if proc.input, err = proc.cmd.StdinPipe(); err != nil {
@@ -238,19 +252,22 @@ func (m *machine) stopWorkers() {
 	m.mu.Unlock()
 	var all sync.WaitGroup
 	for _, proc := range spawned {
-		all.Go(func() {
-			// Each of these fails only if the process has already gone.
-			proc.doomed.Store(true)
-			_ = resume(proc.cmd.Process)
-			_ = proc.input.Close()
-			select {
-			case <-proc.exited:
-			case <-time.After(stopLimit):
-				_ = proc.cmd.Process.Kill()
-				<-proc.exited
-				m.note("a worker did not stop in %v and was killed; its last observations count as lost", stopLimit)
-			}
-		})
+		all.Go(func() { m.stopWorker(proc) })
 	}
 	all.Wait()
+}
+
+// stopWorker lets a process end in good order.
+func (m *machine) stopWorker(proc *process) {
+	// Each of these fails only if the process has already gone.
+	proc.doomed.Store(true)
+	_ = resume(proc.cmd.Process)
+	_ = proc.input.Close()
+	select {
+	case <-proc.exited:
+	case <-time.After(stopLimit):
+		_ = proc.cmd.Process.Kill()
+		<-proc.exited
+		m.note("a worker did not stop in %v and was killed; its last observations count as lost", stopLimit)
+	}
 }

@@ -32,6 +32,8 @@ const (
 	ExposedBlobs Name = "exposed blobs"
 	// Keyed by cascade: until its revocation is in force on the last peer in reach.
 	Spread Name = "spread"
+	// Keyed by each space of each suspension in turn: until it is in force on the last host in reach.
+	Suspended Name = "suspended"
 	// Keyed by import: from its start until all of it is saved.
 	Imported Name = "imported"
 	// Keyed by milliseconds from the start of the load.
@@ -88,7 +90,7 @@ type Set map[Name]*Series
 // Get returns a series, which it adds if it is missing.
 func (s Set) Get(name Name) *Series {
 	if s[name] == nil {
-		s[name] = &Series{Shared: name == Saved || name == Delivered || name == Exposure || name == Spread}
+		s[name] = &Series{Shared: name == Saved || name == Delivered || name == Exposure || name == Spread || name == Suspended}
 	}
 	return s[name]
 }
@@ -102,8 +104,9 @@ type analysis struct {
 	// savedAt is when each local write was saved, or plan.Forever.
 	savedAt []time.Duration
 
-	mu  sync.Mutex
-	set Set
+	mu     sync.Mutex
+	set    Set
+	vitals Vitals
 	// delivered is the latest local arrival of each write, plus one.
 	delivered []Value
 	lineage   *lineage
@@ -111,10 +114,10 @@ type analysis struct {
 }
 
 // Analyse computes the series and the trace of the machine that ran peers, from the logs in
-// dir. During outages the whole machine was down, and began nothing.
-func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string) (Set, Trace, error) {
+// dir. During outages the whole machine was down, and began nothing. It adds LastDelivery and LastCatchUp to the vitals.
+func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string, vitals Vitals) (Set, Trace, error) {
 	a := &analysis{
-		plan: p, content: plan.NewContent(p, check.Marker), local: map[plan.PeerID]bool{}, outages: outages, set: Set{},
+		plan: p, content: plan.NewContent(p, check.Marker), local: map[plan.PeerID]bool{}, outages: outages, set: Set{}, vitals: vitals,
 		savedAt: slices.Repeat([]time.Duration{plan.Forever}, len(p.Writes)), delivered: make([]Value, len(p.Writes)),
 	}
 	a.lineage, a.tracer = newLineage(a.content), newTracer()
@@ -125,6 +128,7 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 	seen := map[plan.PeerID][]Observation{}
 	carried := map[plan.PeerID][]Observation{}
 	cutSeen := map[peerCut]time.Duration{}
+	suspensionSeen := map[hostSuspension]time.Duration{}
 	err := ReadLogs(dir, func(o Observation) {
 		a.lineage.note(o)
 		a.tracer.note(o, p.Community(o.Peer))
@@ -143,6 +147,10 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 		case CutSeen:
 			if at, ok := cutSeen[peerCut{o.Peer, o.ID}]; !ok || o.At < at {
 				cutSeen[peerCut{o.Peer, o.ID}] = o.At
+			}
+		case SuspensionSeen:
+			if at, ok := suspensionSeen[hostSuspension{o.Peer, o.ID, o.Item}]; !ok || o.At < at {
+				suspensionSeen[hostSuspension{o.Peer, o.ID, o.Item}] = o.At
 			}
 		case Carried:
 			carried[o.Peer] = append(carried[o.Peer], o)
@@ -169,6 +177,9 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 		a.finished(Imported, id, imp.Author, imp.At, end)
 	}
 	a.spread(cutSeen)
+	if err := a.suspensions(suspensionSeen); err != nil {
+		return nil, Trace{}, err
+	}
 	for _, id := range peers {
 		a.linkUse(id, carried[id])
 	}
@@ -263,9 +274,18 @@ func (a *analysis) newDevice(id plan.PeerID, seen []Observation) *device {
 		}
 	}
 	for i, arrivals := range d.arrivals {
-		d.arrivals[i] = a.lineage.whole(arrivals, parts[i])
+		d.arrivals[i] = a.lineage.whole(arrivals, parts[i], d.heldUntil)
 	}
 	return d
+}
+
+// heldUntil returns when the device gave up a write that it started with. One that was loaded in bulk is first seen to arrive only if it is fetched again.
+func (d *device) heldUntil(id plan.WriteID) time.Duration {
+	spans := d.access[d.plan.ScopeOf(id)]
+	if d.plan.Writes[id].Kind != plan.Preloaded || len(spans) == 0 || spans[0].From != plan.SetUp || len(d.wipes) > 0 || d.plan.Absent(d.id) {
+		return plan.SetUp
+	}
+	return spans[0].To
 }
 
 func (d *device) arrivalsAt(t time.Duration) map[plan.WriteID]*Observation {
@@ -312,6 +332,7 @@ func (d *device) deliveries() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, point := range points {
+		d.vitals.finish(LastDelivery, p.Writes[point.Key].At, point.Value)
 		if id := plan.WriteID(point.Key); point.Value >= d.delivered[id] {
 			d.delivered[id] = point.Value + 1
 			d.tracer.slowest(id, d.lineage.versions[id], d.id, d.arrivalsAt(p.Writes[id].At)[id])

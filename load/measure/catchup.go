@@ -109,6 +109,7 @@ func (d *device) catchUp(cause Cause, start time.Duration, base *Observation) {
 	}
 	if v, counts := waited(start, last.At, until); counts {
 		d.set.Get(cause.Current()).Add(key, v)
+		d.vitals.finish(LastCatchUp, start, v)
 		if limited {
 			beyond, _ := waited(start+backlog, last.At, until)
 			d.set.Get(cause.Backlog()).Add(key, Millis(backlog))

@@ -3,6 +3,7 @@ package measure
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"harborline/load/plan"
 )
@@ -82,7 +83,8 @@ func (l *lineage) needs(w, source plan.WriteID, arrivals map[plan.WriteID]*Obser
 
 // whole turns each write's own delivery to a device into the last of those that it needs.
 // A write with no delivery was there from the start, or is reported as missing by itself.
-func (l *lineage) whole(arrivals map[plan.WriteID]*Observation, stored map[Tag]*Observation) map[plan.WriteID]*Observation {
+// So was one that the device held until after the write had come.
+func (l *lineage) whole(arrivals map[plan.WriteID]*Observation, stored map[Tag]*Observation, heldUntil func(plan.WriteID) time.Duration) map[plan.WriteID]*Observation {
 	whole := make(map[plan.WriteID]*Observation, len(arrivals))
 	for w, last := range arrivals {
 		sources, known := l.sources.Load(w)
@@ -90,6 +92,9 @@ func (l *lineage) whole(arrivals map[plan.WriteID]*Observation, stored map[Tag]*
 			sources, _ = l.sources.LoadOrStore(w, l.content.Sources(w, l.base))
 		}
 		for _, source := range sources.([]plan.WriteID) {
+			if arrivals[w].At < heldUntil(source) {
+				continue
+			}
 			for _, o := range l.needs(w, source, arrivals, stored) {
 				if o != nil && o.At > last.At {
 					last = o

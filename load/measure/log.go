@@ -49,6 +49,8 @@ const (
 	WriteExcused
 	// PartStored is the Item being stored with its ID blobs, if it is a part or a first version that follows one. Other is the part before it.
 	PartStored
+	// SuspensionSeen is the suspension ID coming into force on a community peer, in the space Item.
+	SuspensionSeen
 )
 
 // Asked is the ID of a Sent observation that was not a push of a live write.

@@ -46,7 +46,7 @@ func analyse(t *testing.T, p *plan.Plan, outages []plan.Span, seen ...Observatio
 	if err := log.Close(); err != nil {
 		t.Fatal(err)
 	}
-	set, _, err := Analyse(p, []plan.PeerID{author, reader, another}, outages, dir)
+	set, _, err := Analyse(p, []plan.PeerID{author, reader, another}, outages, dir, Vitals{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -38,6 +38,44 @@ func (a *analysis) spread(seen map[peerCut]time.Duration) {
 	}
 }
 
+type hostSuspension struct {
+	host       plan.PeerID
+	suspension int32
+	space      Tag
+}
+
+// suspensions times each on the local hosts that were in reach of the keeper, in the spaces that had most of their hosts so.
+// It is confirmed once most have it, so this is an upper bound.
+func (a *analysis) suspensions(seen map[hostSuspension]time.Duration) error {
+	p, key := a.plan, int32(0)
+	for i, s := range p.Suspensions {
+		for _, space := range s.Spaces {
+			key++
+			founded, err := p.Found(space)
+			if err != nil {
+				return err
+			}
+			until := map[plan.PeerID]time.Duration{}
+			for _, host := range p.Hosts(space) {
+				run, running := plan.Find(a.running(host), s.At)
+				if together, isTogether := p.Together(host, p.Keeper(), s.At); running && isTogether && s.At >= run.From+plan.Settle {
+					until[host] = min(run.To, together)
+				}
+			}
+			for host, end := range until {
+				at, ok := seen[hostSuspension{host, int32(i), TagOf(founded.Space())}]
+				if !ok {
+					at = plan.Forever
+				}
+				if v, counts := waited(s.At, at, end); counts && a.local[host] && 2*len(until) > len(p.Hosts(space)) {
+					a.set.Get(Suspended).Add(key, v)
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // member reports whether a peer is a host, or has had access to a scope for long enough to know of it at time t.
 func (a *analysis) member(id plan.PeerID, scope plan.ScopeID, t time.Duration) bool {
 	if a.plan.Community(id) {

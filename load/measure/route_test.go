@@ -42,6 +42,21 @@ func TestRouteNamesEveryLeg(t *testing.T) {
 	}
 }
 
+func neverHeld(plan.WriteID) time.Duration { return plan.SetUp }
+
+func TestChunksThatAReaderStartedWithCountUntilItLosesAccess(t *testing.T) {
+	for lost, want := range map[time.Duration]time.Duration{30 * s: 20*s + 5*ms, 10 * s: 50 * s} {
+		p := story()
+		p.Docs, p.Scopes[0].Writes = []plan.Doc{{Kept: 2, Writes: []plan.WriteID{0, 1}}}, []plan.WriteID{0, 1}
+		p.Writes = []plan.Write{{At: plan.SetUp, Blobs: 3, Kind: plan.Preloaded}, p.Writes[0]}
+		d := &device{analysis: &analysis{plan: p}, id: reader, access: map[plan.ScopeID][]plan.Span{0: {{From: plan.SetUp, To: lost}, {From: lost + 5*s, To: plan.Forever}}}}
+		arrivals := map[plan.WriteID]*Observation{0: {At: 50 * s}, 1: {At: 20*s + 5*ms}}
+		if got := newLineage(plan.NewContent(p, check.Marker)).whole(arrivals, nil, d.heldUntil)[1].At; got != want {
+			t.Errorf("with access lost at %v, the write counts as delivered at %v, want %v", lost, got, want)
+		}
+	}
+}
+
 func TestWriteIsDeliveredWithTheChunksThatItKeeps(t *testing.T) {
 	for _, base := range []workload.Base{workload.Preloaded, workload.Latest} {
 		p := &plan.Plan{Docs: []plan.Doc{{Kept: 2}}}
@@ -55,7 +70,7 @@ func TestWriteIsDeliveredWithTheChunksThatItKeeps(t *testing.T) {
 			l.note(Observation{Kind: Delivery, ID: int32(w), Item: Tag(100 + w)})
 			arrivals[w] = &Observation{At: time.Duration(writes - w)} // The newest comes first.
 		}
-		whole := l.whole(arrivals, nil)
+		whole := l.whole(arrivals, nil, neverHeld)
 		var writers [places]plan.WriteID
 		for w := range plan.WriteID(writes) {
 			place, _ := content.Kept(w)
@@ -91,7 +106,7 @@ func TestAWriteWaitsOnlyForThePartsThatItKeeps(t *testing.T) {
 			l.note(o)
 		}
 		l.note(Observation{Kind: Delivery, Item: version})
-		if whole := l.whole(map[plan.WriteID]*Observation{0: {At: firstAt}, 1: {At: ownAt}}, stored); whole[1].At != c.want || whole[0].At != firstAt {
+		if whole := l.whole(map[plan.WriteID]*Observation{0: {At: firstAt}, 1: {At: ownAt}}, stored, neverHeld); whole[1].At != c.want || whole[0].At != firstAt {
 			t.Errorf("%s: the writes count as delivered at %d and %d", c.name, whole[0].At, whole[1].At)
 		}
 	}

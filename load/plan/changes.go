@@ -45,7 +45,7 @@ func (s *scheduler) change(t time.Duration) {
 	for range draws {
 		space := pick(r, s.Spaces)
 		signer := s.actor(r, space.Owner, nil, t)
-		if signer == None {
+		if signer == None || s.upgradeHinders(s.Scopes[space.Root].Space, signer, t) {
 			continue
 		}
 		scopes := append([]ScopeID{space.Root}, space.Groups...)
@@ -107,7 +107,7 @@ func (s *scheduler) newcomer(signer PeerID, scope ScopeID, t time.Duration) Pers
 			g := s.Grants[id]
 			return g.Scope == scope && (g.Cascaded || !s.knows(signer, g.To, t))
 		})
-		if !inside {
+		if !inside && !s.isSuspended(person) {
 			return person
 		}
 	}

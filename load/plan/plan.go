@@ -56,6 +56,8 @@ func (s Span) Overlaps(o Span) bool { return s.From < o.To && o.From < s.To }
 
 // Plan is a whole run. It is read-only, and safe for concurrent use.
 type Plan struct {
+	// Upgrades has when each peer stops to be upgraded. It is nil in a run with no such event.
+	Upgrades []time.Duration
 	Workload workload.Workload
 	Keys     *Keys
 	Links    *Links
@@ -72,10 +74,11 @@ type Plan struct {
 	Writes  []Write
 	Changes []Change
 
-	Faults     []Fault
-	Partitions []Partition
-	Imports    []Import
-	Cascades   []Cascade
+	Faults      []Fault
+	Partitions  []Partition
+	Imports     []Import
+	Cascades    []Cascade
+	Suspensions []Suspension
 	// Unplaced counts the operations that were dropped because faults left nobody who could do them.
 	Unplaced int
 }
@@ -171,7 +174,7 @@ type Change struct {
 	Revoke bool
 }
 
-// Fault is a kill, a pause, a wipe, a destruction or a drain. A wipe's span is empty. That of the last two is the time allowed for the repair.
+// Fault is a kill, a pause, a wipe, an upgrade, a destruction or a drain. A wipe's span is empty. That of the last two is the time allowed for the repair.
 type Fault struct {
 	Kind workload.Kind
 	Role workload.Role
@@ -266,6 +269,9 @@ func (p *Plan) Fingerprint() string {
 	}
 	for _, c := range p.Changes {
 		add(int64(c.At), int64(c.Grant), int64(c.Signer))
+	}
+	for _, s := range p.Suspensions {
+		add(int64(s.At), int64(s.Person))
 	}
 	if links := p.Workload.Links; links != nil {
 		fmt.Fprint(h, *links)

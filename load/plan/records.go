@@ -83,6 +83,10 @@ func (f *Founding) Records() ([]*authority.Record, error) {
 	}
 	granted, err := f.graph.SetPolicy(f.owner, policy)
 	f.add(err, granted)
+	if p.HasList() {
+		follows, err := f.graph.Follow(f.owner, p.Charter().ID())
+		f.add(err, follows)
+	}
 	roster, err := f.graph.FoundRoster(f.owner)
 	f.add(err, roster)
 	for _, relay := range p.Relays(f.id) {

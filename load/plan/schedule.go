@@ -69,6 +69,9 @@ func newScheduler(p *Plan) *scheduler {
 		space := p.Spaces[e.SpaceRank-1]
 		pinned = append(pinned, p.FirstDevice(space.Owner), s.addImport(e, space))
 	}
+	if p.HasList() {
+		pinned = append(pinned, p.Keeper())
+	}
 	s.presence = newPresence(p, pinned)
 	return s
 }
@@ -117,8 +120,15 @@ func (s *scheduler) addEvents() {
 				rate = s.Spaces[space].WritesPerSecond
 			}
 			s.addLoad(s.random("burst", i), rate*(e.Factor-1), s.spanOf(e), SpaceID(e.SpaceRank-1))
+		case workload.Suspend:
+			for n := range e.Count {
+				t := at + e.For.Duration()*time.Duration(n)/time.Duration(e.Count)
+				s.at(t-changeLead, func() { s.suspend(t) })
+			}
 		case workload.Reconnect:
 			s.at(at, func() { s.wave(e.Fraction, Span{at, at + max(min(e.For.Duration(), s.End-at), time.Second)}) })
+		case workload.Upgrade:
+			s.addUpgrades(s.random("upgrades", i), e)
 		case workload.Kill, workload.Pause, workload.Wipe, workload.Destroy, workload.Drain, workload.Outage:
 			s.at(at-changeLead, func() { s.fault(s.random("victims", i), e, space) })
 		}

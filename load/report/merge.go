@@ -42,6 +42,7 @@ type Report struct {
 	// LargestSpaces is the steady writes in the largest spaces, if there are others.
 	LargestSpaces Phase     `json:"largest_spaces,omitzero"`
 	Splits        []Split   `json:"where_time_went,omitempty"`
+	Stages        []Stage   `json:"stages"`
 	CatchUps      []CatchUp `json:"catch_up"`
 
 	Grant  Figure `json:"grant_ms"`
@@ -53,6 +54,7 @@ type Report struct {
 	ExposedBlobs int            `json:"exposed_blobs"`
 	Sent         check.Exposure `json:"exposure_sent_ms"`
 	Spread       Figure         `json:"cascade_spread_ms"`
+	Suspended    Figure         `json:"suspension_ms"`
 	Convergence  Figure         `json:"convergence_ms"`
 	// Short and Paused are how long a community peer had a space without all its copies, or without a majority.
 	Short  Figure `json:"short_of_copies_ms"`
@@ -95,6 +97,8 @@ type Resources struct {
 	LargestMemory Number `json:"largest_process_mb"`
 	// Traffic is in megabytes, by kind.
 	Traffic map[string]Number `json:"traffic_mb"`
+	// Messages is how many of each kind were sent for each delivery.
+	Messages map[string]Number `json:"messages_per_delivery"`
 }
 
 // Busiest gives the most that one machine used.
@@ -159,7 +163,8 @@ func Merge(summaries []Summary) (*Report, error) {
 		Convergence: describe([]measure.Value{measure.Millis(verdict.Converged)}, 0).against(millis(convergenceTarget) + m.finalBacklog()),
 		Saved:       figureOf(m.series[measure.Saved], nil), Delivered: figureOf(m.series[measure.Delivered], nil),
 		Import: figureOf(m.series[measure.Imported], nil), Spread: figureOf(m.series[measure.Spread], nil).against(millis(spreadTarget)),
-		Short: figureOf(m.series[measure.Short], nil), Paused: figureOf(m.series[measure.Paused], nil),
+		Suspended: figureOf(m.series[measure.Suspended], nil).against(millis(suspensionTarget)),
+		Short:     figureOf(m.series[measure.Short], nil), Paused: figureOf(m.series[measure.Paused], nil),
 		Fsync: figureOf(m.series[measure.Fsync], nil), Lag: figureOf(m.series[measure.Lag], nil),
 	}
 	if slices.ContainsFunc(checks, func(s check.Summary) bool { return s.Unchecked }) {
@@ -171,7 +176,7 @@ func Merge(summaries []Summary) (*Report, error) {
 	m.addRemarks(r)
 	m.addPhases(r)
 	r.OtherSpaces = m.otherSpaces()
-	r.CatchUps, r.Timeline, r.Links = m.catchUps(), m.timeline(), m.linkUse()
+	r.CatchUps, r.Timeline, r.Links, r.Stages = m.catchUps(), m.timeline(), m.linkUse(), m.stages()
 	if r.Passed = r.Passed && len(r.Unfinished) == 0; first.Control {
 		return r.ofControl(len(summaries) == first.Machines && len(r.Unfinished) == 0), nil
 	}
@@ -183,7 +188,7 @@ func (r *Report) ofControl(complete bool) *Report {
 	return &Report{
 		Workload: r.Workload, Machines: r.Machines, Control: true, Passed: complete && r.Saved.Late+r.Delivered.Late+len(r.Problems) == 0,
 		Saved: r.Saved, Delivered: r.Delivered, Phases: r.Phases, BeforeEvents: r.BeforeEvents, OtherSpaces: r.OtherSpaces, LargestSpaces: r.LargestSpaces,
-		Rates: r.Rates, Roles: r.Roles, Links: r.Links, Busiest: r.Busiest, Network: r.Network, Fsync: r.Fsync, Lag: r.Lag, SetUp: r.SetUp,
+		Rates: r.Rates, Roles: r.Roles, Links: r.Links, Stages: r.Stages, Busiest: r.Busiest, Network: r.Network, Fsync: r.Fsync, Lag: r.Lag, SetUp: r.SetUp,
 		Unfinished: r.Unfinished, Problems: r.Problems, Notes: r.Notes, Timeline: r.Timeline, windows: r.windows,
 	}
 }
@@ -223,6 +228,9 @@ func (m *merger) addResources(r *Report) {
 	cores := func(cpu time.Duration) Number { return Number(cpu.Seconds() / seconds) }
 	r.Roles = map[workload.Role]Resources{}
 	var total worker.Counts
+	for _, s := range m.summaries {
+		total.Add(s.Total(), 1)
+	}
 	var trips, offsets, residuals []measure.Value
 	for _, s := range m.summaries {
 		var memory Number
@@ -233,15 +241,19 @@ func (m *merger) addResources(r *Report) {
 				name := worker.Cargo(cargo).String()
 				traffic[name] = sum.Traffic[name] + Number(bytes)/1e6
 			}
+			messages := map[string]Number{}
+			maps.Copy(messages, sum.Messages)
+			for kind, n := range u.Messages {
+				messages[kind] += Number(n) / Number(max(total.Deliveries, 1))
+			}
 			r.Roles[role] = Resources{
-				Traffic: traffic,
-				Peers:   sum.Peers + u.Peers, Processes: sum.Processes + u.Processes,
+				Traffic: traffic, Messages: messages,
+				Peers: sum.Peers + u.Peers, Processes: sum.Processes + u.Processes,
 				Cores: sum.Cores + cores(u.CPU), BusiestCores: max(sum.BusiestCores, cores(u.BusiestCPU)),
 				Memory: sum.Memory + Number(u.Memory)/1e6, LargestMemory: max(sum.LargestMemory, Number(u.LargestMemory)/1e6),
 			}
 			memory += Number(u.Memory) / 1e6
 		}
-		total.Add(s.Total(), 1)
 		r.Busiest = Busiest{max(r.Busiest.CPU, 100*cores(s.Total().CPU)/Number(s.Cores)), max(r.Busiest.Memory, memory)}
 		r.SetUp = max(r.SetUp, Number(s.SetUp.Seconds()))
 		if s.Clock.RoundTrip > 0 {

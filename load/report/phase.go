@@ -23,6 +23,7 @@ const (
 	firstDocumentTarget = time.Second
 	currentTarget       = 10 * time.Second
 	spreadTarget        = time.Second
+	suspensionTarget    = 5 * time.Second
 	convergenceTarget   = 10 * time.Second
 )
 
@@ -83,6 +84,8 @@ func windowsOf(p *plan.Plan, imports measure.Series, outages []plan.Span) []wind
 			add(name, busy, at, length)
 		case e.Kind == workload.Reconnect:
 			add(name, busy, at, length+plan.Settle)
+		case e.Kind == workload.Suspend:
+			add(name, busy, at, length+failover)
 		case e.Kind == workload.Cascade:
 			add(name, busy, at, failover)
 		case e.Kind == workload.Partition:

@@ -39,6 +39,8 @@ type Summary struct {
 	Machines   int           `json:"machines"`
 	Cores      int           `json:"cores"`
 	SetUp      time.Duration `json:"set_up_ns"`
+	// Signature is how long the machine takes to check one, which tells its speed.
+	Signature time.Duration `json:"signature_ns"`
 	// Clock compares the machine with the first before the run. ClockAfter compares
 	// its corrected clock with another machine's after the load.
 	Clock      Clock `json:"clock"`
@@ -47,6 +49,7 @@ type Summary struct {
 	Outages []plan.Span              `json:"outages,omitempty"`
 	Roles   map[workload.Role]*Usage `json:"roles"`
 	Series  measure.Set              `json:"series"`
+	Vitals  measure.Vitals           `json:"vitals"`
 	Trace   measure.Trace            `json:"trace"`
 	Check   check.Summary            `json:"check"`
 	// Unfinished is why the run ended early, if it did.
@@ -67,6 +70,8 @@ type Usage struct {
 	Peers     int `json:"peers"`
 	Processes int `json:"processes"`
 	worker.Counts
+	// Messages counts those that were sent, by kind.
+	Messages map[string]int64 `json:"messages"`
 	// Memory is the peak of their sum. BusiestCPU and LargestMemory are of single processes.
 	Memory        int64         `json:"memory"`
 	BusiestCPU    time.Duration `json:"busiest_cpu_ns"`

@@ -91,6 +91,7 @@ func (r *Report) tables() []table {
 	other.addFigure(fmt.Sprintf("exposure, as delivered (%d blobs)", r.ExposedBlobs), r.Exposure)
 	other.addFigure(fmt.Sprintf("exposure, as sent (%d blobs)", r.Sent.Blobs), Figure{P50: Number(r.Sent.P50), P99: Number(r.Sent.P99), Max: Number(r.Sent.Max), Count: r.Sent.Count})
 	other.addFigure("cascade in force everywhere in reach", r.Spread)
+	other.addFigure("suspension on a space's hosts in reach", r.Suspended)
 	other.addFigure("import", r.Import)
 	other.addFigure("convergence after the load", r.Convergence)
 	other.addFigure("a host has spaces short of a copy", r.Short)
@@ -135,7 +136,7 @@ func (r *Report) tables() []table {
 	}
 
 	var tables []table
-	for _, t := range []table{saved, delivered, splitTable(r.Splits), catchUp, other, rates, linkTable(r.Links), traffic, roles, checks} {
+	for _, t := range slices.Concat([]table{saved, delivered, splitTable(r.Splits)}, stageTables(r.Stages, r.Machines), []table{catchUp, other, rates, linkTable(r.Links), traffic, messageTable(r.Roles), roles, checks}) {
 		if len(t) > 1 {
 			tables = append(tables, t)
 		}

@@ -46,6 +46,9 @@ func (w *worker) operations() []operation {
 			}
 		}
 	}
+	for id, s := range w.plan.Suspensions {
+		addSince(w.began-w.down, s.At, w.plan.Keeper(), id, (*member).suspend)
+	}
 	for id, imp := range w.plan.Imports {
 		add(imp.At, imp.Author, id, (*member).importDocuments)
 	}
@@ -147,10 +150,13 @@ func (m *member) write(ctx context.Context, id int32) {
 	}
 }
 
-// excuses reports whether the plan accounts for a write that has just failed. Nothing excuses a timeout.
+// excuses reports whether the plan accounts for a write that has just failed. Only parking excuses a timeout.
 func (w *worker) excuses(id plan.WriteID, failure error) bool {
-	now := w.now()
-	return now < w.plan.Writes[id].At+timeout &&
+	now, write := w.now(), w.plan.Writes[id]
+	if w.plan.MayBeParked(w.plan.Scopes[w.plan.ScopeOf(id)].Space, write.Author, plan.Span{From: write.At, To: now}) {
+		return true
+	}
+	return now < write.At+timeout &&
 		(w.plan.Interrupted(id, now) || w.plan.Premature(id) && client.CodeOf(failure) == client.CodeUnavailable)
 }
 

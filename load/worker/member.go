@@ -174,6 +174,10 @@ func (m *member) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := m.takeUpList(l.peer); err != nil {
+		l.port.Open()
+		return errors.Join(err, l.peer.Close())
+	}
 	l.allowed.Store(0) // what was read from disk is no gain
 	if l.server, err = api.Serve(l.peer); err != nil {
 		l.port.Open()
@@ -246,7 +250,9 @@ func (m *member) audit(l *life, a replicate.Audit) {
 	if a.Record.Kind() != authority.KindRemove {
 		return
 	}
-	if cascade := slices.Index(m.Editors, a.Record.Person()); cascade >= 0 {
+	if a.Record.Suspension() != nil {
+		m.noteSuspension(a.Record)
+	} else if cascade := slices.Index(m.Editors, a.Record.Person()); cascade >= 0 {
 		m.observed.Add(measure.Observation{Kind: measure.CutSeen, Peer: m.id, ID: int32(cascade), At: m.now()})
 	}
 }

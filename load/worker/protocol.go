@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/sync/uplink"
 	"harborline/load/plan"
 	"harborline/load/workload"
 )
@@ -47,6 +48,9 @@ type Config struct {
 	Peers []plan.PeerID
 	// Editors are the people whom the plan's cascades revoke.
 	Editors []identity.PersonID
+	// Charter starts the list of members, if there is one. Suspended are the people of the plan's suspensions.
+	Charter   []byte
+	Suspended []identity.PersonID
 	// Crashes is set if the process may be killed, and must not buffer its observations.
 	Crashes bool
 	// Preloaded is set if the peers start with their documents on disk.
@@ -91,6 +95,10 @@ type Status struct {
 	Short, Paused bool
 	Counts
 	Memory int64
+	// Uplink is what its community peer knows of its own.
+	Uplink uplink.Load `json:",omitzero"`
+	// Messages counts those that were sent, by kind.
+	Messages map[string]int64 `json:",omitempty"`
 	// Problems counts failed operations by their cause.
 	Problems map[string]int `json:",omitempty"`
 }
@@ -109,10 +117,11 @@ type Counts struct {
 	Changes    int64 `json:"changes"`
 	Deliveries int64 `json:"deliveries"`
 	// Delayed is for how long Delays network writes were held back in all.
-	Delayed time.Duration  `json:"delayed_ns"`
-	Delays  int64          `json:"delays"`
-	CPU     time.Duration  `json:"cpu_ns"`
-	Bytes   [Cargoes]int64 `json:"bytes"`
+	Delayed  time.Duration  `json:"delayed_ns"`
+	Delays   int64          `json:"delays"`
+	CPU      time.Duration  `json:"cpu_ns"`
+	LockWait time.Duration  `json:"lock_wait_ns"`
+	Bytes    [Cargoes]int64 `json:"bytes"`
 }
 
 // Add adds times the other counts.
@@ -125,6 +134,7 @@ func (c *Counts) Add(o Counts, times int64) {
 	c.Delayed += time.Duration(times * int64(o.Delayed))
 	c.Delays += times * o.Delays
 	c.CPU += time.Duration(times * int64(o.CPU))
+	c.LockWait += time.Duration(times * int64(o.LockWait))
 	for i, bytes := range o.Bytes {
 		c.Bytes[i] += times * bytes
 	}

@@ -1,8 +1,9 @@
 package worker
 
 import (
+	"fmt"
 	"slices"
-	"sync"
+	"strings"
 	"sync/atomic"
 
 	"harborline/internal/identity"
@@ -36,8 +37,25 @@ func (c Cargo) String() string {
 // traffic counts a worker's bytes by kind.
 type traffic struct {
 	bytes [Cargoes]atomic.Int64
-	// cargoes has the kind of each type of message but items, by its first byte.
-	cargoes sync.Map
+	// kinds has each type of message that has been sent, by its first byte.
+	kinds [256]atomic.Pointer[kind]
+}
+
+// kind is a type of message.
+type kind struct {
+	name  string
+	cargo Cargo
+	sent  atomic.Int64
+}
+
+func (t *traffic) messages() map[string]int64 {
+	counts := map[string]int64{}
+	for i := range t.kinds {
+		if k := t.kinds[i].Load(); k != nil {
+			counts[k.name] += k.sent.Load()
+		}
+	}
+	return counts
 }
 
 func (t *traffic) totals() (totals [Cargoes]int64) {
@@ -47,25 +65,24 @@ func (t *traffic) totals() (totals [Cargoes]int64) {
 	return totals
 }
 
-func (t *traffic) cargoOf(frame [][]byte) Cargo {
-	cargo, known := t.cargoes.Load(frame[0][0])
-	if !known {
+func (t *traffic) kindOf(frame [][]byte) *kind {
+	known := &t.kinds[frame[0][0]]
+	if known.Load() == nil {
 		_, m, _ := protocol.Decode(slices.Concat(frame...)) // The checker reports a frame that cannot be read.
+		k := &kind{name: strings.TrimPrefix(fmt.Sprintf("%T", m), "*protocol."), cargo: Talk}
 		switch m.(type) {
 		case *protocol.Envelopes:
-			cargo = Keys
+			k.cargo = Keys
 		case *protocol.Item:
-			cargo = LiveItems
+			k.cargo = LiveItems
 		case *protocol.Piece:
-			cargo = pieces
+			k.cargo = pieces
 		case *protocol.RawRecords:
-			cargo = Records
-		default:
-			cargo = Talk
+			k.cargo = Records
 		}
-		t.cargoes.Store(frame[0][0], cargo)
+		known.CompareAndSwap(nil, k)
 	}
-	return cargo.(Cargo)
+	return known.Load()
 }
 
 // itemFlagsAt is where a frame's first piece has the flags of an item: after the type and the channel.
@@ -73,7 +90,9 @@ const itemFlagsAt = 5
 
 // traceSent counts a frame that is about to be written, and logs it if it is a version with its blobs.
 func (m *member) traceSent(to identity.DeviceID, frame [][]byte) {
-	cargo := m.traffic.cargoOf(frame)
+	k := m.traffic.kindOf(frame)
+	k.sent.Add(1)
+	cargo := k.cargo
 	switch cargo {
 	case pieces:
 		cargo = LiveItems

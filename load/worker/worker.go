@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"maps"
 	"regexp"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/internal/base/await"
+	"harborline/internal/sync/uplink"
 	"harborline/load/check"
 	"harborline/load/link"
 	"harborline/load/measure"
@@ -209,7 +212,7 @@ func (w *worker) prepare(ctx context.Context) error {
 	if err := w.eachMember(func(m *member) error { return m.boot(ctx) }); err != nil || w.plan == nil || w.began != plan.SetUp {
 		return err
 	}
-	return w.rehearse()
+	return cmp.Or(w.listMembers(ctx), w.rehearse())
 }
 
 func (w *worker) restOffline() error { return w.eachMember((*member).rest) }
@@ -249,7 +252,10 @@ func (w *worker) report(ctx context.Context, out io.Writer) error {
 		if s.Ready && w.Workload.Repairs() {
 			s.Short, s.Paused = w.hostTroubles()
 		}
-		s.Bytes = w.traffic.totals()
+		if s.Ready {
+			s.Uplink = w.hostUplink()
+		}
+		s.Bytes, s.Messages, s.LockWait = w.traffic.totals(), w.traffic.messages(), lockWait()
 		s.Delayed, s.Delays = w.fabric.Held()
 		s.CPU, s.Memory = Usage()
 		w.mu.Lock()
@@ -270,6 +276,21 @@ func (w *worker) hostTroubles() (short, paused bool) {
 		}
 	}
 	return false, false
+}
+
+func (w *worker) hostUplink() uplink.Load {
+	if id := w.Peers[0]; int(id) < w.Workload.CommunityPeers && w.members[id] != nil {
+		if l, _ := w.members[id].current(); l != nil {
+			return l.peer.Monitor.Node.Uplink()
+		}
+	}
+	return uplink.Load{}
+}
+
+func lockWait() time.Duration {
+	sample := []metrics.Sample{{Name: "/sync/mutex/wait/total:seconds"}}
+	metrics.Read(sample)
+	return time.Duration(sample[0].Value.Float64() * float64(time.Second))
 }
 
 func (w *worker) waiting() (example *Waiting) {

@@ -3,6 +3,8 @@ package workload
 import (
 	"errors"
 	"fmt"
+
+	"harborline/internal/identity/memberlist"
 )
 
 // problems collects everything that is wrong, so that one attempt shows it all.
@@ -110,6 +112,9 @@ func (w Workload) validateEvent(p *problems, prefix string, e Event) {
 		leastRank = 1
 		within(p, prefix+"grants", e.Grants, 1, maxGrants)
 		within(p, prefix+"max_depth", e.MaxDepth, 0, maxDepth)
+	case Suspend:
+		within(p, prefix+"count", e.Count, 1, w.People-1)
+		within(p, "members", w.Members, w.People, memberlist.MaxListings)
 	case Reconnect, Partition:
 		within(p, prefix+"fraction", e.Fraction, 0, 1)
 	case Kill, Pause, Wipe:
@@ -122,10 +127,13 @@ func (w Workload) validateEvent(p *problems, prefix string, e Event) {
 			p.addf("%srole is %q; it must be %q", prefix, e.Role, Community)
 		}
 		within(p, prefix+"count", e.Count, 1, w.CommunityPeers)
+	case Upgrade:
+		within(p, "the number of events (an upgrade allows no other)", len(w.Events), 1, 1)
+		within(p, prefix+"for_s", e.For, 2, w.Duration-e.At)
 	case Outage:
 		within(p, prefix+"provider (its place in providers)", e.Provider, 1, len(w.Providers))
 	default:
-		p.addf("%skind is %q; it must be burst, import, reconnect, cascade, partition, kill, pause, wipe, destroy, drain or outage", prefix, e.Kind)
+		p.addf("%skind is %q; it must be burst, import, reconnect, cascade, suspend, partition, kill, pause, wipe, destroy, drain, outage or upgrade", prefix, e.Kind)
 	}
 	within(p, prefix+"space_rank", e.SpaceRank, leastRank, w.Spaces)
 	switch e.Kind {

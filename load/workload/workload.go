@@ -29,6 +29,7 @@ type Workload struct {
 	Providers      []float64 `json:"providers,omitempty"`
 	Devices        int       `json:"devices"`
 	People         int       `json:"people"`
+	Members        int       `json:"members,omitempty"`
 	Spaces         int       `json:"spaces"`
 	SpaceSize      SpaceSize `json:"space_size"`
 	Groups         Groups    `json:"groups_per_space"`
@@ -149,6 +150,7 @@ const (
 	Import    Kind = "import"
 	Reconnect Kind = "reconnect"
 	Cascade   Kind = "cascade"
+	Suspend   Kind = "suspend"
 	Partition Kind = "partition"
 	Kill      Kind = "kill"
 	Pause     Kind = "pause"
@@ -156,6 +158,7 @@ const (
 	Destroy   Kind = "destroy"
 	Drain     Kind = "drain"
 	Outage    Kind = "outage"
+	Upgrade   Kind = "upgrade"
 )
 
 // IsFinal reports whether an event of this kind takes a community peer away for good.

@@ -76,6 +76,12 @@ func (c *conn) Write(b []byte) (n int, err error) {
 	return n, err
 }
 
+// TryWrite is Write, which never waits.
+func (c *conn) TryWrite(b []byte) int {
+	n, _ := c.Write(b) // The next Write fails likewise.
+	return n
+}
+
 func (c *conn) Close() error {
 	c.in.change(func() { c.in.readerClosed = true })
 	c.out.change(func() { c.out.writerClosed = true })

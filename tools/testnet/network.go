@@ -59,12 +59,14 @@ type heldConn struct {
 
 func (c *heldConn) Write(b []byte) (int, error) {
 	c.hello.Do(func() {
-		if c.protocol = wire.Mesh; bytes.Contains(b, []byte(wire.Sync)) {
+		if c.protocol = wire.Mesh; bytes.Contains(b, []byte(wire.Sync)) || bytes.Contains(b, []byte("peer.invalid")) { // or a knock
 			c.protocol = wire.Sync
 		}
 	})
 	return c.Conn.Write(b)
 }
+
+func (c *heldConn) TryWrite(b []byte) int { return wire.TryWrite(c.Conn, b) }
 
 func (c *heldConn) Read(b []byte) (int, error) {
 	perByte := time.Duration(c.network.perByte.Load())

@@ -172,6 +172,10 @@ func (s *Service) Stat(doc schema.Doc) (schema.Document, error) {
 
 // Get opens a version of a document, or the current one if version is empty.
 func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
+	doc, version, err := s.Finder.Remade(doc, version)
+	if err != nil {
+		return nil, err
+	}
 	at, id, err := s.Finder.FindVersion(doc, version)
 	if err != nil {
 		return nil, err

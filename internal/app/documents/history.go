@@ -99,7 +99,7 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 			State: apitypes.State(s.Node.Writes.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
 			Current: r.Version == current.Version && !current.Locked && len(current.Disputed) == 0, SetAside: r.Standing.SetAside(), Disputed: r.Standing == standing.Disputed, Locked: r.Locked,
 			LeftBehind: slices.Contains(current.LeftBehind, r.Version), AfterGap: r.AfterGap, Damaged: r.Damaged,
-			CrossedDeletion: slices.Contains(current.LeftBehind, r.Version) && current.Action != document.MovedAway,
+			CrossedDeletion: slices.Contains(current.LeftBehind, r.Version) && current.Action != document.MovedAway, Was: apitypes.IDs(s.Node.Writes.StandsFor(r.Version)),
 		})
 	}
 	return versions

@@ -97,7 +97,9 @@ func (s *Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	}
 	batch, ended := awaitsave.NewBatch(opts), schema.Replicated
 	if written.Scope != original.Scope {
-		ended = s.Moves().Await(ctx, original, batch)
+		if ended = s.Moves().Await(ctx, original, batch); s.Moves().HasLost(original, written.Resource) {
+			return out, schema.Errorf(schema.CodeMoved, "a colleague has just moved it elsewhere, and their move stands").WithHint("`harborline status` says where it is")
+		}
 	}
 	out.State = awaitsave.Weaker(ended, batch.Await(ctx, s.Progress, written.Scope.Space, written.Version))
 	out.Takedown, out.Trouble = takedown, batch.Trouble

@@ -29,7 +29,7 @@ func (s *Service) Pin(ctx context.Context, req schema.PinRequest) (schema.Docume
 	return doc, apitypes.DoneHere(cmp.Or(unsaved, err))
 }
 
-// MovePins passes on the pins of a space's documents that have moved. It is a [trails.Job].
+// MovePins passes on the pins of a space's documents that have moved.
 func (s *Service) MovePins(_ context.Context, space authority.SpaceID) (pinned []vault.Trail, failed error) {
 	for _, resource := range s.Node.Budget.Pins(space) {
 		doc, held := s.Node.Latest.Document(space, resource)

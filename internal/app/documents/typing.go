@@ -42,7 +42,7 @@ func (s *Service) SaveTyped(ctx context.Context, save schema.TypedSave) (schema.
 		if err := s.Disclosure.PassTyped(ctx, story.Current, w.Parents, ready.Content); err != nil {
 			return vault.Entry{}, err
 		}
-		w.Edits, w.Action = ready.Edits, ready.Action
+		w.Edits, w.Action, w.MayDuplicate = ready.Edits, ready.Action, true
 		saved, err := s.Vault.Put(ctx, in, w, bytes.NewReader(ready.Content))
 		if err == nil && save.Revive {
 			err = s.revive(ctx, saved)
@@ -62,7 +62,7 @@ func (s *Service) PutEdit(ctx context.Context, doc schema.Doc, content io.Reader
 		if status, _ := s.Node.SpaceStatus(in.Space); status.State != replicate.Offline { // The write has found the space.
 			w.Edits = typing.Edit(time.Now())
 		}
-		w.Action = document.Saved
+		w.Action, w.MayDuplicate = document.Saved, true
 		return s.Vault.Put(ctx, in, w, passed.Content)
 	})
 }

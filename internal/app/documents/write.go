@@ -52,10 +52,6 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 	}
 	var removed []schema.Warning
 	out, err := s.writeText(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
-		content, err := s.joinBeforePut(ctx, in, w, content)
-		if err != nil {
-			return vault.Entry{}, err
-		}
 		if err := audience.CheckSize(in, opts.Size); err != nil {
 			return vault.Entry{}, err
 		}
@@ -63,7 +59,7 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		if err != nil {
 			return vault.Entry{}, err
 		}
-		removed, w.Action, w.MayDuplicate = passed.Removed, action, doc.Resource == ""
+		removed, w.Action, w.MayDuplicate = passed.Removed, action, true
 		return s.Vault.Put(ctx, in, w, passed.Content)
 	})
 	out.Removed = removed

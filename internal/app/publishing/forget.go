@@ -3,6 +3,7 @@ package publishing
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"harborline/internal/app/lookup/publication"
@@ -10,23 +11,41 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // tidyPublic settles the public documents whose versions crossed a withdrawal, and erases the copies that
 // have been withdrawn, where this device is an admin. It goes by what is stored, so it also finishes after a crash.
-func (s *Service) tidyPublic(ctx context.Context, space authority.SpaceID) (failed error) {
-	register := s.Publications()
-	for _, doc := range s.Node.Reader.Documents(space, space.Public()) {
+func (s *Service) tidyPublic(ctx context.Context, space authority.SpaceID, only trails.Only, links []publication.Link) (failed error) {
+	register, isAdmin := s.Publications(), s.administers(publication.ScopeOf(space))
+	for _, doc := range s.publicAmong(space, only, links) {
 		public := publication.Doc{Scope: publication.ScopeOf(space), Resource: doc.Resource}
-		if len(doc.Heads) > 1 {
-			failed = errors.Join(failed, s.settle(ctx, public))
-		}
-		if doc.Versions > 1 {
+		if isAdmin && doc.Versions > 1 && s.mayHaveWithdrawal(public, doc) {
+			if len(doc.Heads) > 1 {
+				failed = errors.Join(failed, s.settle(ctx, public))
+			}
 			failed = errors.Join(failed, s.eraseWithdrawnInTurn(ctx, public))
 		}
 		failed = errors.Join(failed, s.eraseNameIfDue(ctx, register, public))
 	}
 	return failed
+}
+
+// publicAmong returns the public documents that a look is about, given its links.
+func (s *Service) publicAmong(space authority.SpaceID, only trails.Only, links []publication.Link) (docs []replicate.Document) {
+	if only == nil {
+		return s.Node.Reader.Documents(space, space.Public())
+	}
+	resources := maps.Clone(only)
+	for _, link := range links {
+		resources[link.Public] = true
+	}
+	for resource := range resources {
+		if doc, held := s.Node.Reader.Document(space, resource); held && doc.Scope == space.Public() {
+			docs = append(docs, doc)
+		}
+	}
+	return docs
 }
 
 // settle withdraws a document again where serials alone do not give the right answer, as when two admins withdrew it

@@ -15,14 +15,15 @@ import (
 
 // WithdrawDue takes down the public copies that must not be up, releases the provisional ones that may, and erases those that are withdrawn. It goes by what
 // is stored, so it needs nothing of the device that ended an original, nor of its publisher. It is a [trails.Job].
-func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (originals []vault.Trail, failed error) {
+func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID, only trails.Only) (originals []vault.Trail, failed error) {
 	s.resumed.Do(s.undoUnanswered)
-	register, open := s.Publications(), false
-	for _, in := range s.unanswered.Range {
-		open = open || in == space
-	}
+	register := s.Publications()
+	var links []publication.Link
 	var standings []publication.Standing
-	if err := s.Vault.WithEveryRead(func() { standings = register.Standings(space) }); err != nil {
+	if err := s.Vault.WithEveryRead(func() {
+		links = register.Links(space, only.Has)
+		standings = register.Judge(links)
+	}); err != nil {
 		return nil, errors.Join(err, trails.ErrTooEarly) // which has the space looked at again
 	}
 	for _, standing := range standings {
@@ -36,13 +37,10 @@ func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (ori
 	if len(register.Abroad(standings)) > 0 {
 		failed = errors.Join(failed, s.watchAbroad(ctx, space))
 	}
-	if open { // Its link may not have been written yet.
-		failed = errors.Join(failed, trails.ErrTooEarly)
-	}
 	if public := publication.ScopeOf(space); s.administers(public) {
-		failed = errors.Join(failed, register.TellWithdrawals(space))
+		failed = errors.Join(failed, register.TellWithdrawals(links))
 	}
-	return originals, errors.Join(failed, s.publishDeferred(ctx, space), s.tidyPublic(ctx, space), s.reviewUnreleased())
+	return originals, errors.Join(failed, s.publishDeferred(ctx, space), s.tidyPublic(ctx, space, only, links), s.reviewUnreleased())
 }
 
 // watchAbroad withdraws the copies whose originals are in another space, where nobody would see them end.

@@ -54,6 +54,8 @@ type Service struct {
 	Disclosure *disclosure.Checker
 	Door       *door.Door
 	Moving     *moves.Open
+	// Gateway returns the cooperative's web address for public documents, if it has one.
+	Gateway func() string
 	// Review has [Service.WithdrawDue] called for a space.
 	Review func(authority.SpaceID)
 	// Unreleased is by the ID of the public document.
@@ -64,9 +66,11 @@ type Service struct {
 
 	// publishing keeps two writes from taking one name in a public scope.
 	publishing await.Locks[authority.ScopeID]
-	// unanswered has the space of each public version that a request has written, and may yet undo.
+	// unanswered has each public version that a request has written, and may yet undo.
 	unanswered sync.Map
 	resumed    sync.Once
+	// unwithdrawn has one by the ID of each public document that has several versions.
+	unwithdrawn sync.Map
 	// open has an *Unreleased for each public document whose deferred publication has yet to be answered.
 	open sync.Map
 }
@@ -255,7 +259,7 @@ func (s *Service) writeCopies(ctx context.Context, text door.Cleared, public vau
 			return made, err
 		}
 		made = append(made, e)
-		s.unanswered.Store(e.Version, public.Space)
+		s.unanswered.Store(e.Version, true)
 		if original.Scope != public {
 			err = cmp.Or(
 				register.MarkCopy(public.Space, e.Version, metadata.Edition),
@@ -394,7 +398,12 @@ func (s *Service) describePublication(entry vault.Entry) schema.Publication {
 	if s.Vault.IsProvisional(entry) { // No host serves it yet.
 		state = min(state, replicate.Local)
 	}
+	var address string
+	if gateway := s.Gateway(); gateway != "" {
+		address = gateway + "/" + entry.Resource.String()
+	}
 	return schema.Publication{
+		Address:  address,
 		Link:     links.Public{Resource: entry.Resource, Hosts: s.Reach.HostsLink(space).Hosts}.String(),
 		Resource: entry.Resource.String(), Version: entry.Version.String(), Scope: entry.Scope.ID.String(),
 		Path: entry.Path, Size: entry.Size, State: apitypes.State(state),

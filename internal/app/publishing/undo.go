@@ -139,7 +139,7 @@ func (s *Service) writtenAs(all []intended) (made []edition) {
 		}
 		if err == nil && !current.Deleted && current.Author == s.Catalog.Device.ID() && slices.Equal(current.Parents, w.Parents) {
 			made = append(made, edition{current, w.Before})
-			s.unanswered.Store(current.Version, current.Scope.Space)
+			s.unanswered.Store(current.Version, true)
 		}
 	}
 	return made

@@ -8,10 +8,11 @@ import (
 	"harborline/internal/app/lookup/publication"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
-// DeferEarlierUpdates erases the updates that a release up to 0.6.0 signed offline, and stores a deferred publication for each copy.
+// DeferEarlierUpdates erases the updates that a release up to 0.6.0 signed and no host has saved, and stores a deferred publication for each copy.
 // They have not been through the door, and the hosts would serve them on arrival. It is due at each start, before any peer is called.
 func (s *Service) DeferEarlierUpdates(ctx context.Context) (failed error) {
 	for _, space := range s.Node.Spaces() {
@@ -44,10 +45,16 @@ func (s *Service) deferUpdate(ctx context.Context, public vault.Doc) error {
 	if err != nil {
 		return err
 	}
-	replaces := update.Serial.Run() != before.Serial.Run()
+	replaces, over := update.Serial.Run() != before.Serial.Run(), before
+	if slices.ContainsFunc(unsent, func(id item.ID) bool { return !s.Node.Writes.WrittenAlone(public.Scope.Space, id) }) {
+		// A host may have it after all, and would go back to the text that it corrected. So the copy is down until the update has been checked.
+		if over, err = s.Vault.Remove(ctx, public.Scope, public.Resource); err != nil {
+			return err
+		}
+	}
 	if err := s.Unreleased.Edit(func(all map[item.ResourceID]Unreleased) error {
 		req := schema.PublishRequest{Version: link.Source.String(), As: update.Path, Replace: replaces, Despite: true}
-		deferred := &Deferred{Request: req, Over: []item.ID{before.Version}, Size: update.Size, Recalls: link.Recalls, Store: s.storeName()}
+		deferred := &Deferred{Request: req, Over: []item.ID{over.Version}, Size: update.Size, Recalls: link.Recalls, Store: s.storeName()}
 		all[public.Resource] = Unreleased{Public: public.Scope, Original: link.Original, Seen: []item.ID{link.Source}, Deferred: deferred}
 		return nil
 	}); err != nil {
@@ -71,7 +78,7 @@ func (s *Service) hasOwnText(ctx context.Context, public vault.Doc, id item.ID) 
 	return err != nil || !s.Door.Settler.SameBytes(ctx, version, parent)
 }
 
-// unsentUpdates returns the versions that this device has written alone on top of a copy that is up, newest first, and that copy.
+// unsentUpdates returns the versions on top of a copy that is up which no other peer is known to have, newest first, and that copy.
 func (s *Service) unsentUpdates(public vault.Doc) (unsent []item.ID, _ vault.Entry, _ error) {
 	for next := (item.ID{}); ; {
 		version, err := s.Vault.Stat(public.Scope, public.Resource, next)
@@ -80,7 +87,7 @@ func (s *Service) unsentUpdates(public vault.Doc) (unsent []item.ID, _ vault.Ent
 			return nil, version, err
 		case err != nil || version.Deleted || s.Vault.IsProvisional(version):
 			return nil, version, nil
-		case !s.Node.Writes.WrittenAlone(public.Scope.Space, version.Version):
+		case s.Node.Writes.State(public.Scope.Space, version.Version) >= replicate.Saved:
 			return unsent, version, nil
 		case len(version.Parents) == 0:
 			return nil, version, nil

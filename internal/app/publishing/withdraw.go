@@ -160,10 +160,12 @@ func (s *Service) ConfirmTakedown(ctx context.Context, takedown *schema.Takedown
 	ctx, cancel := s.Life.Bound(ctx, patience)
 	defer cancel()
 	var copies []vault.Entry
+	inSight := slices.ContainsFunc(s.Node.Spaces(), func(space authority.SpaceID) bool {
+		return space.Public().String() == takedown.Scope && s.Vault.HoldsPublic(space)
+	})
 	s.Life.Poll(ctx, adminWait, func() bool {
-		var failure error
-		copies, failure = s.currentOf(*takedown)
-		return failure != nil || allDown(copies)
+		copies, _ = s.currentOf(*takedown) // The erasure of a copy's versions can come ahead of its withdrawal, and it then has none.
+		return !inSight || allDown(copies)
 	})
 	takedown.Withdrawn = allDown(copies)
 	takedown.Confirmed = takedown.Withdrawn
@@ -181,7 +183,11 @@ func (s *Service) awaitWithdrawal(ctx context.Context, public vault.Entry) bool 
 	if err == nil {
 		return reached.Confirmed
 	}
-	next, err := s.Publications().Current(public.Resource)
+	var next vault.Entry
+	s.Life.Poll(ctx, adminWait, func() bool {
+		next, err = s.Publications().Current(public.Resource)
+		return err == nil
+	})
 	return err == nil && next.Deleted && next.Version != public.Version && s.awaitWithdrawal(ctx, next)
 }
 

@@ -24,6 +24,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/internal/identity/memberlist"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
@@ -49,6 +50,9 @@ type Service struct {
 
 	// CheckSpaceNameIsFree refuses a name that any of the person's identities has for a space.
 	CheckSpaceNameIsFree func(name string) error
+
+	// MemberList returns the list of members that this person has joined, or zero.
+	MemberList func() memberlist.ID
 
 	// introduced holds the scopes in which this device has said who and where it is. Only upkeep uses it.
 	introduced map[authority.ScopeID]bool
@@ -99,7 +103,7 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, check
 	}
 	if discreet && len(hosts) == 0 {
 		return schema.Space{}, schema.Errorf(schema.CodeUnavailable, "no community peer has agreed to host the space, and a source talks only to hosts").
-			WithHint("check that you are online, or name one with --host CARD")
+			WithHint("check that you are online, and on the network's list of members if it has one; or name one with --host CARD")
 	}
 	if discreet {
 		if err := checkHosts(hosts); err != nil {
@@ -109,7 +113,14 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, check
 	if err := ctx.Err(); err != nil { // the search for hosts may have been cut short
 		return schema.Space{}, err
 	}
-	records, err := s.founding(genesis, append(owners, s.Self.Card()), hosts, byHand)
+	var refusing []identity.DeviceID
+	if byHand {
+		refusing = s.Hosting.Ask(ctx, space, genesis.Owners(), hosts...)
+	}
+	if discreet && len(refusing) > 0 {
+		return schema.Space{}, schema.Errorf(schema.CodeUnavailable, "the source's space was not made: the host %.12s does not accept it", refusing[0]).WithHint(hosting.RefusalHint)
+	}
+	records, err := s.founding(genesis, append(owners, s.Self.Card()), hosts, byHand, discreet)
 	if err != nil {
 		return schema.Space{}, err
 	}
@@ -121,7 +132,7 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, check
 	}
 	s.Life.Go(func(ctx context.Context) { s.Hosting.IntroduceHosts(ctx, space) })
 	unannounced := s.Life.Insist("announcing a space", func() error { return s.announce(space, owners) })
-	return s.describeSpace(space), cmp.Or(err, unannounced)
+	return s.describeSpace(space), cmp.Or(err, unannounced, s.Hosting.CheckTaken(ctx, space, refusing))
 }
 
 // announce tells the person's other devices and the other owners of a new space, once that is durable.
@@ -152,9 +163,9 @@ func (s *Service) charterOf(ctx context.Context, req schema.SpaceRequest) (chart
 	return charter, owners, err
 }
 
-// founding returns a new space's first records: its genesis, its hosts, their policy and its owners' devices.
+// founding returns a new space's first records: its genesis, its hosts, their policy, the list that it follows and its owners' devices.
 // The hosts come first, so that no device can know of the space without knowing that it needs a lease.
-func (s *Service) founding(genesis *authority.Record, owners, hosts []identity.Card, byHand bool) ([]*authority.Record, error) {
+func (s *Service) founding(genesis *authority.Record, owners, hosts []identity.Card, byHand, discreet bool) ([]*authority.Record, error) {
 	g, err := authority.New(genesis)
 	if err != nil {
 		return nil, err
@@ -174,6 +185,11 @@ func (s *Service) founding(genesis *authority.Record, owners, hosts []identity.C
 	}
 	if !byHand {
 		if err := add(s.Hosting.PolicyRecords(g)); err != nil {
+			return nil, err
+		}
+	}
+	if list := s.MemberList(); list != (memberlist.ID{}) && !discreet {
+		if err := add(records.One(g.Follow(s.Device, list))); err != nil {
 			return nil, err
 		}
 	}

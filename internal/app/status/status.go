@@ -80,13 +80,22 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 	out := schema.Status{
 		Ready: r.Life.Ctx.Err() == nil, BytesSent: traffic.Sent, BytesReceived: traffic.Received, Spaces: []schema.SpaceStatus{},
 		Community: r.Role == mesh.RoleCommunity, Address: r.Self.Address(), Directory: network.Peers, Bridged: network.Bridged, Attached: network.Attached && r.Self.Registered.Load(),
+		Version: r.Monitor.Version, Outdated: r.Reach.Outdated(),
 		Outbox: network.Outbox, PID: os.Getpid(), StoreBytes: r.Store.Size(), Notices: r.Joining.CountNotices(),
 	}
+	around := surroundings{attached: network.Attached, mismatch: r.Reach.VersionProblem() != nil}
 	out.Neighbours = r.Neighbours.Status()
 	out.LacksBBR = out.Community && wire.LacksBBR()
 	for _, status := range r.Node.Status() {
 		if !r.Arrival.IsCancelled(status.Space) {
-			out.Spaces = append(out.Spaces, r.describeStatus(status))
+			space := r.describeStatus(status)
+			if !out.Community {
+				space.Obstacle = obstacleOf(status, around)
+			}
+			out.Spaces = append(out.Spaces, space)
+			if isAhead(status) {
+				out.Outdated = append(out.Outdated, fmt.Sprintf("the space %s uses rules of a later release", cmp.Or(space.Name, space.Space[:12])))
+			}
 		}
 	}
 	slices.SortFunc(out.Spaces, func(a, b schema.SpaceStatus) int {
@@ -124,6 +133,11 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 	return out
 }
 
+// isAhead reports whether a space has left this release behind.
+func isAhead(status replicate.SpaceStatus) bool {
+	return errors.Is(status.Problem, replicate.ErrParked) || errors.Is(status.Problem, replicate.ErrOutdated) || errors.Is(status.Problem, authority.ErrUnknownRules)
+}
+
 func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStatus {
 	space := status.Space
 	out := schema.SpaceStatus{
@@ -138,7 +152,9 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	}
 	var awaited int
 	out.Locked, awaited = r.lockedDocuments(space, out.State, problem)
-	switch {
+	switch out.Parked = errors.Is(status.Problem, replicate.ErrParked); {
+	case out.Parked:
+		out.Reason = status.Problem.Error()
 	case status.Needed:
 		out.Reason = "this peer is no longer a host, but is still needed: keep it on until most of the hosts have what it holds, and the space leaves `harborline ls`; " +
 			"if an owner removed it and the hosts below are gone too, ask an owner to add this peer again, so that it learns of their successors"
@@ -147,7 +163,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	case out.State == schema.Offline && status.Freshness.State == freshness.Current: // Only by its own word, as a space's only host is.
 		out.Reason, out.LastSync = awaitsync.Reasons[freshness.Offline], time.Time{}
 	case out.State != schema.InSync:
-		out.Reason = awaitsync.Reasons[status.Freshness.State]
+		out.Reason = awaitsync.Reason(status.Freshness)
 	case awaited > 0:
 		out.State, out.Reason = schema.Behind, fmt.Sprintf("%d documents wait for a key, which comes when a colleague's device is online", awaited)
 	}
@@ -183,6 +199,8 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 			problem("the host %.12s has no room for more", other.Device)
 		case other.Overloaded:
 			problem("the host %.12s is overloaded, so writes wait on this device and are sent as it catches up", other.Device)
+		case other.Host && other.Parked:
+			problem("the host %.12s runs a release that is too old for this space, and does not serve it until its operator upgrades", other.Device)
 		case other.Host && other.Declined:
 			problem("the host %.12s does not accept this space", other.Device)
 		}
@@ -198,7 +216,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	if n := len(out.Undeleted); n > 0 {
 		problem("%d groups still have documents, though what they are in was deleted; see `harborline erasures %.12s`", n, space)
 	}
-	if status.Problem != nil {
+	if status.Problem != nil && !out.Parked {
 		problem("%v", status.Problem)
 	}
 	if hosts == 0 && status.Membership == authority.Member {
@@ -218,16 +236,16 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 			"if every host that it knew has gone, add it again until the present hosts have caught up", host)
 	}
 	if out.ToReview > 0 {
-		problem("%d records were signed on a device that had lost access, and have no effect until an admin reviews them; see `harborline late list %.12s`", out.ToReview, space)
+		problem("%d records were signed on a device that had lost access, and have no effect until an admin reviews them; see `harborline inbox late list %.12s`", out.ToReview, space)
 	}
 	if status.SetAside > 0 && r.Role != mesh.RoleCommunity {
 		problem("%d versions arrived after their authors lost access, and are set aside for review", status.SetAside)
 	}
 	if n := r.Settling.LeftBehindIn(space); n > 0 {
-		problem("%d documents were edited while they were being deleted or moved, and those edits are set aside for review; see `harborline set-aside`", n)
+		problem("%d documents were edited while they were being deleted or moved, and those edits are set aside for review; see `harborline inbox set-aside`", n)
 	}
 	if lateCuts > 0 {
-		problem("%d removals were made on a device that has since lost access, and are in force until an admin reviews them; see `harborline late list %.12s`", lateCuts, space)
+		problem("%d removals were made on a device that has since lost access, and are in force until an admin reviews them; see `harborline inbox late list %.12s`", lateCuts, space)
 	}
 	return out
 }
@@ -260,7 +278,7 @@ func describePending(g *authority.Graph, status replicate.SpaceStatus) (list []s
 	for _, r := range status.Pending {
 		kind := schema.PendingRevocation
 		switch target, _ := g.Describe(r.Target()); {
-		case r.Kind() == authority.KindSetting:
+		case r.Lease() != 0:
 			kind = schema.PendingLease
 		case r.Kind() == authority.KindSuccession:
 			kind = schema.PendingOwners

@@ -51,6 +51,22 @@ func Sleep(ctx context.Context, d time.Duration) error {
 	return ctx.Err()
 }
 
+type beatKey struct{}
+
+// WithBeat returns a context in which [Beat] counts from now.
+func WithBeat(ctx context.Context) context.Context {
+	return context.WithValue(ctx, beatKey{}, time.Now())
+}
+
+// Beat is Sleep for routine work, and may end sooner: at the next multiple of every since [WithBeat].
+// So a peer's routines wake it together.
+func Beat(ctx context.Context, every time.Duration) error {
+	if first, ok := ctx.Value(beatKey{}).(time.Time); ok && every > 0 {
+		every -= time.Since(first) % every
+	}
+	return Sleep(ctx, every)
+}
+
 // Earliest returns the earlier of two times.
 func Earliest(a, b time.Time) time.Time {
 	if b.Before(a) {

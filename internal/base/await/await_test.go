@@ -32,6 +32,18 @@ func TestSleepEndsWithItsContext(t *testing.T) {
 	})
 }
 
+func TestBeatsFallTogetherWheneverTheirWaitsBegin(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		ctx, start := WithBeat(t.Context()), time.Now()
+		for i, work := range []time.Duration{0, time.Second, 4 * time.Second, time.Millisecond} {
+			time.Sleep(work)
+			if err := Beat(ctx, 5*time.Second); err != nil || time.Since(start) != time.Duration(i+1)*5*time.Second {
+				t.Fatalf("beat %d came after %v: %v", i, time.Since(start), err)
+			}
+		}
+	})
+}
+
 func TestLocksExcludeByKey(t *testing.T) {
 	var locks Locks[int]
 	var counts [2]int

@@ -36,11 +36,14 @@ type Pool struct {
 	size     [uses]int64
 	free     [uses]*semaphore.Weighted
 	patience time.Duration
+
+	mu     sync.Mutex
+	paused map[*pause]bool
 }
 
 // NewPool returns one with so many bytes for each use. A request that has waited for patience is refused.
 func NewPool(buffers, whole int64, patience time.Duration) *Pool {
-	p := &Pool{size: [uses]int64{Buffers: buffers, Lists: buffers, Whole: whole, Stored: whole}, patience: patience}
+	p := &Pool{size: [uses]int64{Buffers: buffers, Lists: buffers, Whole: whole, Stored: whole}, patience: patience, paused: map[*pause]bool{}}
 	for use, size := range p.size {
 		p.free[use] = semaphore.NewWeighted(size)
 	}
@@ -60,6 +63,9 @@ func (p *Pool) Begin(ctx context.Context) context.Context {
 	return context.WithValue(ctx, shareKey{}, &share{pool: p})
 }
 
+// InRequest reports whether ctx is a request's, so that [Take] may wait.
+func InRequest(ctx context.Context) bool { return ctx.Value(shareKey{}) != nil }
+
 // Take waits until the request may use n bytes, or all that there is if that is less.
 // A request that has a share for that use keeps to it, since two that each waited for more would wait for each other.
 func Take(ctx context.Context, use Use, n int64) error {
@@ -75,8 +81,11 @@ func Take(ctx context.Context, use Use, n int64) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, s.pool.patience, ErrBusy)
 	defer cancel()
 	n = min(n, s.pool.size[use])
-	if s.pool.free[use].Acquire(ctx, n) != nil {
-		return context.Cause(ctx)
+	if !s.pool.free[use].TryAcquire(n) {
+		go s.pool.endPauses(ctx, use)
+		if s.pool.free[use].Acquire(ctx, n) != nil {
+			return context.Cause(ctx)
+		}
 	}
 	s.held[use] = n
 	return nil

@@ -6,10 +6,11 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"regexp"
 	"runtime"
 	"slices"
 	"time"
+
+	"harborline/internal/base/lazyre"
 )
 
 // tethers are the addresses that iPhones and older Android phones give to those who share their connection.
@@ -20,15 +21,15 @@ type question struct {
 	// needs, if set, is a file without which there is nobody to ask.
 	needs   string
 	command []string
-	yes     *regexp.Regexp
+	yes     *lazyre.Regexp
 }
 
 var questions = map[string]question{
-	"linux":  {"/run/NetworkManager", []string{"nmcli", "--terse", "--fields", "GENERAL.METERED", "device", "show"}, regexp.MustCompile(`:yes`)},
-	"darwin": {"", []string{"ipconfig", "getsummary", "en0"}, regexp.MustCompile(`ANDROID_METERED|IsExpensive : TRUE`)},
+	"linux":  {"/run/NetworkManager", []string{"nmcli", "--terse", "--fields", "GENERAL.METERED", "device", "show"}, lazyre.New(`:yes`)},
+	"darwin": {"", []string{"ipconfig", "getsummary", "en0"}, lazyre.New(`ANDROID_METERED|IsExpensive : TRUE`)},
 	"windows": {"", []string{"powershell", "-NoProfile", "-Command",
 		"[Windows.Networking.Connectivity.NetworkInformation,Windows,ContentType=WindowsRuntime]::GetInternetConnectionProfile().GetConnectionCost().NetworkCostType"},
-		regexp.MustCompile(`Fixed|Variable`)},
+		lazyre.New(`Fixed|Variable`)},
 }
 
 const patience = 5 * time.Second

@@ -18,6 +18,7 @@ const (
 
 // serve is the whole life of a job's process. It gives up its rights before it reads any input.
 func serve(limits Limits, work func([]byte, io.Writer) error) (exitCode int) {
+	debug.SetGCPercent(100) // whatever package headroom has set
 	debug.SetMemoryLimit(limits.Memory / 4 * 3)
 	// The first timer makes the runtime open the descriptors that it could not open later.
 	go watchMemory(time.Tick(memoryCheck), limits.Memory)

@@ -24,7 +24,7 @@ const (
 	chunkOverhead = seal.BlobOverhead + 36 + 3
 )
 
-// isShortText reports whether a write's whole content is to be cut finely. That takes one to three milliseconds for each kilobyte that is new.
+// isShortText reports whether a write's whole content is to be cut finely. That takes one to three milliseconds for each kilobyte of a new text.
 func (d Draft) isShortText(content []byte) bool {
 	return !d.Public && !d.Bulk && len(content) > minCut && len(content) <= maxShortText && looksCompressible(content)
 }
@@ -82,7 +82,7 @@ func (s *stream) writeShort(text []byte) error {
 	} else if s.unchanged {
 		return nil
 	} else {
-		s.each(1, packHard)
+		s.each(piecesPerWorker, packQuickly)
 		fillers = s.padder.pad(s.pieces, true, 0)
 	}
 	s.runs = append(keyInRuns(s.pieces), s.Base.runs...)
@@ -154,7 +154,12 @@ func sum(pieces []piece, size func(*piece) int) (total int) {
 	return total
 }
 
-func packHard(p *piece) {
+func packHard(p *piece) { p.packBy(Brotli) }
+
+// packQuickly is for the chunks of an edit. Brotli would spare each 130 bytes, and hold up its delivery by some milliseconds.
+func packQuickly(p *piece) { p.packBy(Deflate) }
+
+func (p *piece) packBy(how Packing) {
 	p.ref = chunkRef(p.data)
-	p.packed, p.ref.Packing = Brotli.compress(nil, p.data)
+	p.packed, p.ref.Packing = how.compress(nil, p.data)
 }

@@ -42,6 +42,7 @@ type Provenance struct {
 	// Written is when the version was made.
 	Written time.Time
 	// Lead is how far the clock of the space's hosts was ahead of its author's, if one was plainly wrong. With [Mirrored], that is the other side's author.
+	// Its lowest bit is [UnsureLead].
 	Lead time.Duration
 	// Since is when the document took its path, in Unix nanoseconds, or zero if that is not known.
 	Since int64
@@ -58,6 +59,9 @@ type Provenance struct {
 	// Asks are what merges up to this version have asked, and nobody has answered.
 	Asks []Ask
 }
+
+// UnsureLead is set in a lead if only its author's clock speaks for the version's dates.
+const UnsureLead time.Duration = 1
 
 // Marks say how a version fares against those that are concurrent with it. Releases up to 0.5.0 set none.
 type Marks uint8

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harborline/internal/base/flat"
+	"harborline/internal/base/sigcheck"
 	"harborline/internal/content/seal"
 	"harborline/internal/sync/item"
 )
@@ -96,7 +97,7 @@ func verify(resource item.ResourceID, proof []byte, provisional bool) (Publicati
 	signature, body := r.Take(ed25519.SignatureSize), r.Rest()
 	unsigned := slices.Equal(signature, noSignature[:])
 	if !r.Done() || len(body) < 8 || anchor.Resource(nonce) != resource ||
-		!unsigned && !ed25519.Verify(nonce[:], signedMessage(resource, body, provisional), signature) {
+		!unsigned && !sigcheck.Verify(nonce, signedMessage(resource, body, provisional), sigcheck.Signature(signature)) {
 		return Publication{}, errNotSigned
 	}
 	m, err := parseManifest(body[8:], self, true)

@@ -5,23 +5,24 @@ import (
 	"bytes"
 	"encoding/xml"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 // Search reads every part of an office file, or counts it, unless the part is known to have nobody's words.
 
 var (
-	picturePart = regexp.MustCompile(`(?i)(^|/)(media|Pictures)/`)
+	picturePart = lazyre.New(`(?i)(^|/)(media|Pictures)/`)
 	// wordlessPart matches, besides [programsPart], settings, fonts, previews of objects that are read, and what comes with a sheet's cells.
-	wordlessPart = regexp.MustCompile(`(?i)(^|/)(printerSettings|fonts|ObjectReplacements|Configurations2|notesMasters|handoutMasters)/|^docProps/app\.xml$|^xl/(sharedStrings|drawings/vmlDrawing)`)
+	wordlessPart = lazyre.New(`(?i)(^|/)(printerSettings|fonts|ObjectReplacements|Configurations2|notesMasters|handoutMasters)/|^docProps/app\.xml$|^xl/(sharedStrings|drawings/vmlDrawing)`)
 	// wordyAttributes have descriptions, addresses, authors, WordArt and the values of forms.
 	wordyAttributes = strings.Fields("descr title alt tooltip instr author displayName string string-value current-value label")
 	// asideElements are those that [extraction.readParagraphs] leaves out.
 	asideElements = strings.Fields("instrText delInstrText title desc creator")
 	// interruption matches what can stand inside a word or a phrase: a tracked change, a footnote or a comment.
-	interruption = regexp.MustCompile(`<(\w+:)?(ins|del|moveFrom|changed-region|note|annotation|txbxContent)[\s>]`)
+	interruption = lazyre.New(`<(\w+:)?(ins|del|moveFrom|changed-region|note|annotation|txbxContent)[\s>]`)
 )
 
 func (e *extraction) readWordyPart(part []byte) error {

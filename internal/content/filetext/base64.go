@@ -3,12 +3,13 @@ package filetext
 import (
 	"bytes"
 	"encoding/base64"
-	"regexp"
+
+	"harborline/internal/base/lazyre"
 )
 
 var (
-	notBase64     = regexp.MustCompile(`[^A-Za-z0-9+/=]+`)
-	base64Stretch = regexp.MustCompile(`([^=]+)(=*)`)
+	notBase64     = lazyre.New(`[^A-Za-z0-9+/=]+`)
+	base64Stretch = lazyre.New(`([^=]+)(=*)`)
 )
 
 // fromBase64 leaves out all that is not of its alphabet, as RFC 2045 asks, and begins anew after any padding.

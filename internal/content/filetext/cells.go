@@ -3,9 +3,10 @@ package filetext
 import (
 	"cmp"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 
 	"github.com/xuri/excelize/v2"
 )
@@ -14,13 +15,13 @@ var (
 	// shortDates are Excel's own formats that have a year. The order of the first and the last is the reader's, so ISO's stands in.
 	shortDates = map[int]string{14: "yy-mm-dd", 15: "d-mmm-yy", 17: "mmm-yy", 22: "yy-mm-dd hh:mm"}
 	// formatWord matches a year in a format, or what only looks like one.
-	formatWord = regexp.MustCompile(`"[^"]*"|\\.|[yY]+`)
-	longNumber = regexp.MustCompile(`^-?\d([.,]\d+)?E\+[12]\d$`)
+	formatWord = lazyre.New(`"[^"]*"|\\.|[yY]+`)
+	longNumber = lazyre.New(`^-?\d([.,]\d+)?E\+[12]\d$`)
 	// formatLiteral matches what a format writes as it stands, and alteringCode a condition, a scale, or a section that shows nothing.
-	formatLiteral = regexp.MustCompile(`"[^"]*"|[\\_*].`)
-	alteringCode  = regexp.MustCompile(`\[[<>=]|[0#?],+([^0#?,]|$)|^;|;;|;$`)
+	formatLiteral = lazyre.New(`"[^"]*"|[\\_*].`)
+	alteringCode  = lazyre.New(`\[[<>=]|[0#?],+([^0#?,]|$)|^;|;;|;$`)
 	// cellPens matches the formatting that a [pen] has.
-	cellPens = regexp.MustCompile(`<(\w+:)?(strike|vertAlign)\b`)
+	cellPens = lazyre.New(`<(\w+:)?(strike|vertAlign)\b`)
 )
 
 // spellOutYears gives four digits to every year that a workbook shows.

@@ -123,7 +123,7 @@ func TestTurnedPagesAndTIFFsAgainstRealPrograms(t *testing.T) {
 	}
 	for _, compression := range []string{"jpeg", "jpeg:r", "lzw", "zip", "packbits"} {
 		w.run("tiffcp", "-c", compression, "-r", "64", "side-1.tif", "one.tif")
-		if drawn, err := picture.DrawTIFF(t.Context(), bytes.NewReader(w.load("one.tif")), 0); err != nil || len(drawn.JPEGs) != 1 || times(drawn.JPEGs[0]) != 1 {
+		if drawn, err := picture.Draw(t.Context(), bytes.NewReader(w.load("one.tif")), 0); err != nil || len(drawn.JPEGs) != 1 || times(drawn.JPEGs[0]) != 1 {
 			t.Errorf("a page in %s is not drawn so that it can be read: %v", compression, err)
 		}
 	}

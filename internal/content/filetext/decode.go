@@ -3,9 +3,10 @@ package filetext
 import (
 	"bytes"
 	"encoding/json"
-	"regexp"
 	"strings"
 	"unicode/utf8"
+
+	"harborline/internal/base/lazyre"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/charset"
@@ -68,10 +69,10 @@ func AsUTF8(file []byte) string {
 }
 
 var (
-	quoted     = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
-	pageEntity = regexp.MustCompile(`&#?\w+;`)
+	quoted     = lazyre.New(`"(?:[^"\\]|\\.)*"`)
+	pageEntity = lazyre.New(`&#?\w+;`)
 	// terminalCode matches what sets a colour or moves the cursor.
-	terminalCode = regexp.MustCompile(`\x1b(\[[0-?]*[ -/]*[@-~]|[ -/]+[0-~])`)
+	terminalCode = lazyre.New(`\x1b(\[[0-?]*[ -/]*[@-~]|[ -/]+[0-~])`)
 )
 
 // writePlain writes a text, and after it what its lines say once JSON's escapes and HTML's entities

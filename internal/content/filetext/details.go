@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"io"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/fxamacker/cbor/v2"
 
+	"harborline/internal/base/lazyre"
 	"harborline/internal/base/sandbox"
 )
 
@@ -30,15 +30,15 @@ type Details struct {
 
 var (
 	// programsPart matches the parts that a program writes for itself, or derives from the others. Pictures are compared as words are.
-	programsPart = regexp.MustCompile(`(?i)^(\[Content_Types]\.xml|mimetype|manifest\.rdf|settings\.xml|layout-cache|(META-INF|Thumbnails|Configurations2)/.*|docProps/thumbnail.*|` +
+	programsPart = lazyre.New(`(?i)^(\[Content_Types]\.xml|mimetype|manifest\.rdf|settings\.xml|layout-cache|(META-INF|Thumbnails|Configurations2)/.*|docProps/thumbnail.*|` +
 		`(word|ppt|xl)/(theme/.*|(styles\w*|fontTable|numbering|webSettings|calcChain|presProps|viewProps|tableStyles)\.xml)|(.*/)?(media|Pictures)/.*)$`)
 	// layoutElement matches the elements that say how things look, or count them.
-	layoutElement = regexp.MustCompile(`^((p|r|sect|tbl|tr|tc|sp|grpSp|body|endParaR|defR|sheet|sheetFormat|calc|workbook|math)Pr|lstStyle|automatic-styles|styles|font-face-decls|sequence-decls|` +
+	layoutElement = lazyre.New(`^((p|r|sect|tbl|tr|tc|sp|grpSp|body|endParaR|defR|sheet|sheetFormat|calc|workbook|math)Pr|lstStyle|automatic-styles|styles|font-face-decls|sequence-decls|` +
 		`compat|rsids|themeFontLang|clrSchemeMapping|shapeDefaults|proofErr|proofState|sheetViews|bookViews|fileVersion|pageSetup|Application|generator|editing-duration|HeadingPairs|TitlesOfParts)$`)
 	// layoutAttribute matches the attributes that name a style, a type, a cell or another element.
-	layoutAttribute = regexp.MustCompile(`(?i)^(xmlns|Ignorable|Requires|space|uri|embed|r|t|ref|rsid.*|(para|text|durable|fmt|u)?id|.*type|.*style-name)$`)
+	layoutAttribute = lazyre.New(`(?i)^(xmlns|Ignorable|Requires|space|uri|embed|r|t|ref|rsid.*|(para|text|durable|fmt|u)?id|.*type|.*style-name)$`)
 	// plainValue matches flags, counts, measures and times.
-	plainValue = regexp.MustCompile(`^(|true|false|_GoBack|-?\d{1,8}(\.\d+)?(cm|mm|in|pt|%)?|\d+:\d+|\d{4}-\d\d-\d\dT[\d:.+Z-]+)$`)
+	plainValue = lazyre.New(`^(|true|false|_GoBack|-?\d{1,8}(\.\d+)?(cm|mm|in|pt|%)?|\d+:\d+|\d{4}-\d\d-\d\dT[\d:.+Z-]+)$`)
 )
 
 var detailsJob sandbox.Job

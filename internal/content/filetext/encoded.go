@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"io"
-	"regexp"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 // A line of minBase64Line characters, or a run of minBase64Run, is taken for a file. Shorter ones are keys and parts of addresses.
@@ -13,18 +14,18 @@ const minBase64Line, minBase64Run = 60, 400
 
 var (
 	// encodingSigns declare that some of a text is in an encoding. Each is a pattern in small letters, with a fixed start so that it is quick.
-	encodingSigns = []*regexp.Regexp{
-		regexp.MustCompile(`encoding["']?\s*[:=]\s*["']?(base64|b[;:]|quoted-printable|utf-7)`), regexp.MustCompile(`charset=["']?utf-7`), regexp.MustCompile(`;base64[,:]`),
-		regexp.MustCompile(`begin(-base64)? [0-7]{3,4} .*\n[!-z][ -z]*\r?\n`), regexp.MustCompile(`=ybegin `), regexp.MustCompile(`converted with binhex`),
-		regexp.MustCompile(`\x1b\$`), regexp.MustCompile(`^\+/v[89+/]`), encodedWord,
+	encodingSigns = []*lazyre.Regexp{
+		lazyre.New(`encoding["']?\s*[:=]\s*["']?(base64|b[;:]|quoted-printable|utf-7)`), lazyre.New(`charset=["']?utf-7`), lazyre.New(`;base64[,:]`),
+		lazyre.New(`begin(-base64)? [0-7]{3,4} .*\n[!-z][ -z]*\r?\n`), lazyre.New(`=ybegin `), lazyre.New(`converted with binhex`),
+		lazyre.New(`\x1b\$`), lazyre.New(`^\+/v[89+/]`), encodedWord,
 	}
 	// armour matches a key or a signature, which has no words.
-	armour = regexp.MustCompile(`(?s)-----BEGIN [A-Z0-9 ]*(SIGNATURE|KEY|KEY BLOCK|CERTIFICATE)-----.*?-----END`)
+	armour = lazyre.New(`(?s)-----BEGIN [A-Z0-9 ]*(SIGNATURE|KEY|KEY BLOCK|CERTIFICATE)-----.*?-----END`)
 	// cardStart matches a contact or a calendar. cardFold breaks one of its long lines, and cardQuoted is a value in quoted-printable.
-	cardStart   = regexp.MustCompile(`(?i)^\s*BEGIN:V(CARD|CALENDAR|MSG|NOTE)`)
-	cardFold    = regexp.MustCompile(`\r?\n[ \t]`)
-	cardQuoted  = regexp.MustCompile(`(?im)^([^:\n]*QUOTED-PRINTABLE[^:\n]*):((?:.*=\r?\n)*.*)`)
-	cardCharset = regexp.MustCompile(`(?i)CHARSET=([\w-]+)|$`)
+	cardStart   = lazyre.New(`(?i)^\s*BEGIN:V(CARD|CALENDAR|MSG|NOTE)`)
+	cardFold    = lazyre.New(`\r?\n[ \t]`)
+	cardQuoted  = lazyre.New(`(?im)^([^:\n]*QUOTED-PRINTABLE[^:\n]*):((?:.*=\r?\n)*.*)`)
+	cardCharset = lazyre.New(`(?i)CHARSET=([\w-]+)|$`)
 	cardEscapes = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\N`, "\n")
 )
 

@@ -3,11 +3,12 @@ package filetext
 import (
 	"bufio"
 	"bytes"
-	"regexp"
+
+	"harborline/internal/base/lazyre"
 )
 
 // plumbingHeader matches the headers that hold only formats and signatures.
-var plumbingHeader = regexp.MustCompile(`(?i)^(MIME-|Content-|ARC-|X-Microsoft-Antispam|X-Gm-|Autocrypt)|Signature$`)
+var plumbingHeader = lazyre.New(`(?i)^(MIME-|Content-|ARC-|X-Microsoft-Antispam|X-Gm-|Autocrypt)|Signature$`)
 
 // readMailbox reads one message, or an mbox file of many.
 func (e *extraction) readMailbox(file []byte) error {

@@ -6,16 +6,17 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"regexp"
 	"slices"
+
+	"harborline/internal/base/lazyre"
 )
 
 var (
 	// preamble matches what programs store before a message's headers, besides its separator. Apple Mail begins with the length.
-	preamble = regexp.MustCompile(`^(\s*\n)?(>From .*\n)*(\d+ *\r?\n)?`)
+	preamble = lazyre.New(`^(\s*\n)?(>From .*\n)*(\d+ *\r?\n)?`)
 	// fieldStart matches the name of a header, and programsField one that only a mail program writes.
-	fieldStart    = regexp.MustCompile(`^[!-9;-~]+:`)
-	programsField = regexp.MustCompile(`(?i)^(MIME-Version|Received|Delivered-To|Return-Path|Message-ID|Content-Type):`)
+	fieldStart    = lazyre.New(`^[!-9;-~]+:`)
+	programsField = lazyre.New(`(?i)^(MIME-Version|Received|Delivered-To|Return-Path|Message-ID|Content-Type):`)
 )
 
 // isMail reports whether a file begins with headers, of which one is a mail program's. A typed memo with From and To is plain text.
@@ -82,7 +83,7 @@ const separatorStart = "From "
 
 // separator matches the line before a message. Programs put anything after its first word, and a body's line may begin so too.
 // So it must be bare, have a time and a year, or be followed by a message's headers.
-var separator = regexp.MustCompile(`^From (\s*\n|\S* .*\d:\d\d.* \d{4}\b|.*\d{4}.*\d:\d\d:\d\d|` +
+var separator = lazyre.New(`^From (\s*\n|\S* .*\d:\d\d.* \d{4}\b|.*\d{4}.*\d:\d\d:\d\d|` +
 	`.*\n(>From .*\n)*([!-9;-~]+:.*\n([ \t].*\n)*)*?(?i:From|To|Date|Subject|Received|Return-Path|Delivered-To|Message-ID|MIME-Version|(Content|X|ARC|DKIM)-[\w-]+):)`)
 
 func startsMessage(text []byte) bool {

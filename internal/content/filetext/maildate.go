@@ -2,15 +2,16 @@ package filetext
 
 import (
 	"cmp"
-	"regexp"
 	"strings"
 	"time"
+
+	"harborline/internal/base/lazyre"
 )
 
 var (
 	// dateNoise matches a comment, the day of the week and punctuation, and clock the time of day with its zone.
-	dateNoise = regexp.MustCompile(`\([^)]*\)|\b(MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*|\bAT\b|,`)
-	clock     = regexp.MustCompile(`(?:\b|T)(\d\d?:\d\d)(:\d\d)?(?:\.\d+)? ?([AP]M\b)? ?(?:(?:GMT|UTC)?([-+]\d\d):?(\d\d)?\b(?: [A-Z]+$)?|([A-Z]+)\b)?`)
+	dateNoise = lazyre.New(`\([^)]*\)|\b(MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*|\bAT\b|,`)
+	clock     = lazyre.New(`(?:\b|T)(\d\d?:\d\d)(:\d\d)?(?:\.\d+)? ?([AP]M\b)? ?(?:(?:GMT|UTC)?([-+]\d\d):?(\d\d)?\b(?: [A-Z]+$)?|([A-Z]+)\b)?`)
 	// dayLayouts leave out those in which the day and the month can be mistaken for each other.
 	dayLayouts = []string{"2 Jan 2006", "2 Jan 06", "2 January 2006", "Jan 2 2006", "January 2 2006", "2-Jan-2006", "2-Jan-06", "2006-1-2", "2006/1/2", "2.1.2006"}
 	// zones are RFC 5322's, and others with only one meaning. A time with none is taken as UTC.

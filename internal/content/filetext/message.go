@@ -9,10 +9,11 @@ import (
 	"iter"
 	"maps"
 	"mime/quotedprintable"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"harborline/internal/base/lazyre"
 
 	"github.com/jhillyerd/enmime/v2"
 )
@@ -21,11 +22,11 @@ var (
 	errNoHeaders = errors.New("it has no headers")
 	// mailParser leaves each part's content as it is, since it would otherwise convert the bytes of a text.
 	mailParser   = enmime.NewParser(enmime.RawContent(true), enmime.SkipMalformedParts(true), enmime.MultipartWOBoundaryAsSinglePart(true), enmime.MaxMIMEParts(maxMailParts))
-	endOfHeaders = regexp.MustCompile(`\n\r?\n`)
-	encodedWord  = regexp.MustCompile(`=\?[\w*-]+\?[BbQq]\?`)
+	endOfHeaders = lazyre.New(`\n\r?\n`)
+	encodedWord  = lazyre.New(`=\?[\w*-]+\?[BbQq]\?`)
 	// deletesSpaces matches the type of a flowed text whose lines may break inside a word (RFC 3676), and softBreak such a break.
-	deletesSpaces = regexp.MustCompile(`(?i)\bdelsp\s*=\s*"?yes`)
-	softBreak     = regexp.MustCompile(`(?m)^-- \r?\n| \r?\n>* ?`)
+	deletesSpaces = lazyre.New(`(?i)\bdelsp\s*=\s*"?yes`)
+	softBreak     = lazyre.New(`(?m)^-- \r?\n| \r?\n>* ?`)
 )
 
 // message has been cut into its parts.

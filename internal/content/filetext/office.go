@@ -8,17 +8,18 @@ import (
 	"errors"
 	"io"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 
 	"github.com/xuri/excelize/v2"
 )
 
 // wordyParts matches the parts of office files that hold what a reader sees, but for cells: the body, and then the rest.
-var wordyParts = []*regexp.Regexp{
-	regexp.MustCompile(`^(word/document|ppt/slides/slide\d+|content)\.xml$`),
-	regexp.MustCompile(`^(word/(footnotes|endnotes|comments|header\d*|footer\d*)|ppt/(notesSlides|comments)/[^/]+|(word|ppt|xl)/(diagrams/data|charts/chart|drawings/drawing)\d+|styles|[^/]+/content)\.xml$`),
+var wordyParts = []*lazyre.Regexp{
+	lazyre.New(`^(word/document|ppt/slides/slide\d+|content)\.xml$`),
+	lazyre.New(`^(word/(footnotes|endnotes|comments|header\d*|footer\d*)|ppt/(notesSlides|comments)/[^/]+|(word|ppt|xl)/(diagrams/data|charts/chart|drawings/drawing)\d+|styles|[^/]+/content)\.xml$`),
 }
 
 // wordyRoles are the same parts by their roles, whatever their names.
@@ -26,14 +27,14 @@ var wordyRoles = [][]string{{"officeDocument", "slide"}, strings.Fields("footnot
 
 var (
 	// embeddedPart matches the whole files that an office file may hold.
-	embeddedPart = regexp.MustCompile(`(?i)^((word|ppt|xl)/embeddings/.|word/afchunk|Object \d+$)`)
-	sheetPart    = regexp.MustCompile(`^xl/worksheets/[^/]+\.xml$`)
+	embeddedPart = lazyre.New(`(?i)^((word|ppt|xl)/embeddings/.|word/afchunk|Object \d+$)`)
+	sheetPart    = lazyre.New(`^xl/worksheets/[^/]+\.xml$`)
 	// backdropPart matches the masters and layouts that slides are drawn on.
-	backdropPart = regexp.MustCompile(`^ppt/slide(Master|Layout)s/[^/]+\.xml$`)
+	backdropPart = lazyre.New(`^ppt/slide(Master|Layout)s/[^/]+\.xml$`)
 	// marginCode matches what sets the place, font or colour in a sheet's header, or stands for a field.
-	marginCode = regexp.MustCompile(`&("[^"]*"|K[[:xdigit:]]{6}|\d+|[A-Z])`)
+	marginCode = lazyre.New(`&("[^"]*"|K[[:xdigit:]]{6}|\d+|[A-Z])`)
 	// groupedNumber matches a cell that is shown with its thousands set apart.
-	groupedNumber = regexp.MustCompile(`\d{1,3}(,\d{3})+`)
+	groupedNumber = lazyre.New(`\d{1,3}(,\d{3})+`)
 )
 
 func (e *extraction) readOffice(archive *zip.Reader, roles map[string]string) error {

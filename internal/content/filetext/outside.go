@@ -2,14 +2,15 @@ package filetext
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
+
+	"harborline/internal/base/lazyre"
 
 	"github.com/jhillyerd/enmime/v2"
 )
 
 // mimeNotice matches what mail programs put before the parts, for readers that know nothing of those.
-var mimeNotice = regexp.MustCompile(`(?is)^.{0,100}\bMIME\b.{0,200}$`)
+var mimeNotice = lazyre.New(`(?is)^.{0,100}\bMIME\b.{0,200}$`)
 
 // looseText is text that a message has outside the bodies of its parts.
 type looseText struct {

@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/xml"
-	"regexp"
 	"strings"
 
+	"harborline/internal/base/lazyre"
 	"harborline/internal/content/pdf"
 )
 
 // plumbingProperty matches the properties in XMP that have dates, IDs, formats and the names of programs.
-var plumbingProperty = regexp.MustCompile(`^(about|parseType|lang|xmptk|format|CreatorTool|Producer|PDFVersion|Trapped|part|conformance|image|style|APIVersion|spec|\w*Date|\w*ID)$`)
+var plumbingProperty = lazyre.New(`^(about|parseType|lang|xmptk|format|CreatorTool|Producer|PDFVersion|Trapped|part|conformance|image|style|APIVersion|spec|\w*Date|\w*ID)$`)
 
 // searchUndrawn reads whatever a PDF holds that its pages and its lists of attachments have not given.
 func (e *extraction) searchUndrawn(content []byte) error {

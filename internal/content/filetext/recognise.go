@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"image"
 	"strconv"
 	"strings"
 
@@ -13,7 +15,26 @@ import (
 )
 
 // recognised is what Tesseract has read on a page: all the words, and those that it is sure of.
-type recognised struct{ all, sure []byte }
+type recognised struct {
+	all, sure []byte
+	places    []Sighting
+}
+
+// Sighting is a word that was recognised, and its place in the picture.
+type Sighting struct {
+	Word string
+	Box  image.Rectangle
+	Sure bool
+}
+
+// Sight returns the words of a picture of one page, in the order of its lines, and whether they read as if it is the right way up.
+func (s Scanner) Sight(ctx context.Context, page []byte) (words []Sighting, upright bool, _ error) {
+	pages, err := s.recognise(ctx, page)
+	if len(pages) == 0 {
+		return nil, false, cmp.Or(err, sandbox.ErrRefused)
+	}
+	return pages[0].places, pages[0].isUpright(), err
+}
 
 func (r recognised) isUpright() bool { return float64(len(r.sure)) > sureShare*float64(len(r.all)) }
 
@@ -78,7 +99,7 @@ func (s Scanner) recognise(ctx context.Context, file []byte) ([]recognised, erro
 
 // pagesIn reads Tesseract's table, which has a row for each page, block, paragraph, line and word.
 func pagesIn(table string) (pages []recognised) {
-	const page, line, word, confidence, text = "1", "4", "5", 10, 11
+	const page, line, word, left, confidence, text = "1", "4", "5", 6, 10, 11
 	for row := range strings.SplitSeq(table, "\n") {
 		cells, last := strings.Split(row, "\t"), len(pages)-1
 		switch {
@@ -89,7 +110,13 @@ func pagesIn(table string) (pages []recognised) {
 			pages[last].all = append(pages[last].all, '\n')
 		case cells[0] == word && strings.TrimSpace(cells[text]) != "":
 			pages[last].all = append(pages[last].all, cells[text]+" "...)
-			if sure, err := strconv.ParseFloat(cells[confidence], 64); err == nil && sure >= sureWord {
+			sure, err := strconv.ParseFloat(cells[confidence], 64)
+			isSure := err == nil && sure >= sureWord
+			var at, size image.Point
+			if _, err := fmt.Sscan(strings.Join(cells[left:confidence], " "), &at.X, &at.Y, &size.X, &size.Y); err == nil {
+				pages[last].places = append(pages[last].places, Sighting{cells[text], image.Rectangle{at, at.Add(size)}, isSure})
+			}
+			if isSure {
 				pages[last].sure = append(pages[last].sure, cells[text]+" "...)
 			}
 		}

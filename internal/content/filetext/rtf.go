@@ -3,17 +3,18 @@ package filetext
 import (
 	"cmp"
 	"encoding/hex"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"harborline/internal/base/lazyre"
 )
 
 var (
 	// rtfControl matches a control word with its number, a byte in hexadecimal, or a control symbol.
-	rtfControl = regexp.MustCompile(`(?s)^\\(?:([a-zA-Z]+)(-?\d+)? ?|'([[:xdigit:]]{2})|(.?))`)
+	rtfControl = lazyre.New(`(?s)^\\(?:([a-zA-Z]+)(-?\d+)? ?|'([[:xdigit:]]{2})|(.?))`)
 	rtfSigns   = map[string]string{
 		"par": "\n\n", "\n": "\n", "\r": "\n", "line": "\n", "row": "\n", "page": "\n\n", "sect": "\n\n", "tab": "\t", "cell": "\t", "nestcell": "\t",
 		"footnote": " ", "annotation": " ", "shptxt": " ", "~": " ", "_": "-", "emspace": " ", "enspace": " ",

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,17 @@ func init() {
 
 // Scanner reads the words in pictures with Tesseract. It is the languages to expect, joined by "+".
 type Scanner string
+
+// scannerVariable names the languages of scans, or is "off".
+const scannerVariable = "HARBORLINE_OCR"
+
+// UsersScanner is [FindScanner] for the languages that the user has chosen.
+func UsersScanner(ctx context.Context) (Scanner, error) {
+	if wanted := os.Getenv(scannerVariable); wanted != "off" {
+		return FindScanner(ctx, wanted)
+	}
+	return "", nil
+}
 
 // FindScanner returns "" unless Tesseract is installed and can be confined. With no languages wanted, it takes all if there are few, and else English.
 func FindScanner(ctx context.Context, wanted string) (Scanner, error) {

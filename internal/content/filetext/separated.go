@@ -3,17 +3,18 @@ package filetext
 import (
 	"cmp"
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 var (
 	// quotedCell matches a cell in quotes, if the separator or the line's end comes next. encoding/csv reads on past a closing quote that
 	// has other text after it, and so swallows rows.
-	quotedCell = regexp.MustCompile(`^ *"([^"]*(?:""[^"]*)*)" *`)
+	quotedCell = lazyre.New(`^ *"([^"]*(?:""[^"]*)*)" *`)
 	// namedSeparator matches the first line by which a file tells Excel its separator.
-	namedSeparator = regexp.MustCompile(`^sep=([,;|\t])\n`)
+	namedSeparator = lazyre.New(`^sep=([,;|\t])\n`)
 	lineEnds       = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 )
 

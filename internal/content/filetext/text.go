@@ -3,9 +3,10 @@ package filetext
 import (
 	"cmp"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 
 	"golang.org/x/net/html"
 )
@@ -44,8 +45,8 @@ var (
 	emptyTags = strings.Fields("area base br col embed hr img input link meta source track wbr")
 	// unclosedTags end where the next of their kind begins.
 	unclosedTags = strings.Fields("p li td th")
-	struckStyle  = regexp.MustCompile(`(?i)text-decoration[\w-]*:[^;]*line-through`)
-	raisedStyle  = regexp.MustCompile(`vertical-align:\s*(su[bp])`)
+	struckStyle  = lazyre.New(`(?i)text-decoration[\w-]*:[^;]*line-through`)
+	raisedStyle  = lazyre.New(`vertical-align:\s*(su[bp])`)
 )
 
 func (open pagePens) after(tag html.Token) pagePens {

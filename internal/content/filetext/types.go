@@ -2,8 +2,9 @@ package filetext
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
+
+	"harborline/internal/base/lazyre"
 )
 
 // reader writes the words of a file of one format.
@@ -30,7 +31,7 @@ const (
 	media
 )
 
-var pageStart = regexp.MustCompile(`(?is)^\s*(<\?xml.*?>\s*)?(<!--.*?-->\s*)*<(!doctype html|html|head|body|meta)[\s>]`)
+var pageStart = lazyre.New(`(?is)^\s*(<\?xml.*?>\s*)?(<!--.*?-->\s*)*<(!doctype html|html|head|body|meta)[\s>]`)
 
 func kindOf(file []byte) kind {
 	head := file[:min(len(file), headSize)]

@@ -4,10 +4,11 @@ import (
 	"archive/zip"
 	"cmp"
 	"encoding/xml"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 // A view is whole only if that can be shown: each element and each part of its file is known to be shown, or to be mere layout.
@@ -27,13 +28,13 @@ var (
 		tracked-changes change change-start change-end date time page-number page-count title subject author-name file-name sheet-name
 		table-of-content index-body index-title region-left region-center region-right`)
 	// layoutNames matches the elements that have only formatting in them, at any depth.
-	layoutNames = regexp.MustCompile(`Pr$|-decls$|-source$|^(tblPrEx|tblGrid|lstStyle|style|styles|xfrm|extLst|clrMapOvr|transition|timing|bg|pos|scripts|settings|layer-set|` +
+	layoutNames = lazyre.New(`Pr$|-decls$|-source$|^(tblPrEx|tblGrid|lstStyle|style|styles|xfrm|extLst|clrMapOvr|transition|timing|bg|pos|scripts|settings|layer-set|` +
 		`handout-master|page-thumbnail|enhanced-geometry|table-columns?|table-header-columns|par)$`)
 	// tellingLayout is formatting that puts signs on the page: the numbers of a list, or a picture behind the words.
 	tellingLayout = strings.Fields("numPr buAutoNum blipFill")
 
 	// shownSheetParts matches the parts of a workbook that its cells show, or that have none of its content.
-	shownSheetParts = regexp.MustCompile(`(?i)/$|\.rels$|^(\[Content_Types]\.xml|docProps/.*|docMetadata/.*|customXml/.*|` +
+	shownSheetParts = lazyre.New(`(?i)/$|\.rels$|^(\[Content_Types]\.xml|docProps/.*|docMetadata/.*|customXml/.*|` +
 		`xl/((workbook|styles|sharedStrings|calcChain|metadata)\.xml|(worksheets|theme|tables|printerSettings|persons|pivotCache|pivotTables)/[^/]+))$`)
 )
 

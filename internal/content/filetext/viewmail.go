@@ -3,14 +3,15 @@ package filetext
 import (
 	"cmp"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 const unnamedMessage = "message.eml"
 
-var blankLines = regexp.MustCompile(`\s*\n\s*\n\s*`)
+var blankLines = lazyre.New(`\s*\n\s*\n\s*`)
 
 // showMessage shows every body that has other words than those before it, since a message's plain text and its HTML need not agree.
 func (v *viewing) showMessage(file []byte) error {

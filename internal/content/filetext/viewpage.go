@@ -2,10 +2,11 @@ package filetext
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 
 	"golang.org/x/net/html"
 )
@@ -14,8 +15,8 @@ var (
 	// unshownTags are those that a browser draws otherwise than as the words inside them.
 	unshownTags = strings.Fields("applet audio canvas embed frame iframe math meter object progress select svg video")
 	// tellingRule matches a style sheet that strikes text or adds some. Those are not applied.
-	tellingRule = regexp.MustCompile(`(?i)line-through|[{;\s]content\s*:\s*["']\S`)
-	pageBlanks  = regexp.MustCompile(`[ \t\r\n]+`)
+	tellingRule = lazyre.New(`(?i)line-through|[{;\s]content\s*:\s*["']\S`)
+	pageBlanks  = lazyre.New(`[ \t\r\n]+`)
 )
 
 // pageLayout keeps what the places of a web page's words say: rows, cells and the numbers of lists.

@@ -3,10 +3,11 @@ package filetext
 import (
 	"cmp"
 	"encoding/xml"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 
 	"github.com/xuri/excelize/v2"
 )
@@ -110,7 +111,7 @@ func (v *viewing) showOpenSheets(content []byte) error {
 	return err
 }
 
-var openComment = regexp.MustCompile(`(?s)<(?:\w+:)?annotation(?:\s[^>]*)?>(.*)</(?:\w+:)?annotation>`)
+var openComment = lazyre.New(`(?s)<(?:\w+:)?annotation(?:\s[^>]*)?>(.*)</(?:\w+:)?annotation>`)
 
 // openCell reads a cell of an OpenDocument sheet. A date that is shown without its century is given whole.
 func (v *viewing) openCell(decoder *xml.Decoder, start xml.StartElement) (text, comment string, _ error) {

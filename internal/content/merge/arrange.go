@@ -110,6 +110,7 @@ func (r *arranger) passage(moved *move, within stretch) {
 
 func (r *arranger) apply(i int) {
 	a := r.all[i]
+	vanishes := a.held && a.inserts() && !a.isPartOfRewording()
 	r.order = append(r.order, node{in: nowhere, of: i})
 	for n, p := range a.with {
 		if p.move != nil {
@@ -122,7 +123,7 @@ func (r *arranger) apply(i int) {
 		typed := node{text: a.by.tokens[p.token], in: nowhere, of: i}
 		switch typed.in[a.by.side] = p.token; {
 		case !a.held:
-		case a.inserts():
+		case vanishes:
 			continue
 		case typed.text != paragraphEnd || n < len(a.with)-1:
 			typed.text, typed.of = Blank, absent

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -35,12 +36,47 @@ func Choices(name string, base, winner, kept, lost, now []byte) (choices []Choic
 		passages = append(passages, c)
 	}
 	at := offsets(old)
-	for _, c := range passages {
+	for _, c := range withMovesWhole(passages, old, string(kept), rival) {
 		if !slices.Equal(strings.Fields(join(old[c.start:c.end])), strings.Fields(join(c.with))) {
 			choices = append(choices, Choice{Edit{at[c.start], at[c.end], join(c.with)}, suggestions[join(c.with)]})
 		}
 	}
 	return stillOpen(choices, string(kept), string(now))
+}
+
+// withMovesWhole makes one change of the two ends of a move, and of all that lies between them. One end alone would double the passage, or drop it.
+func withMovesWhole(passages []change, old []string, kept, rival string) (whole []change) {
+	if len(passages) < 2 {
+		return passages
+	}
+	at, shift := offsets(old), 0
+	was, is := make([]Span, len(passages)), make([]Span, len(passages))
+	for i, c := range passages {
+		length := len(join(c.with))
+		was[i], is[i] = Span{at[c.start], at[c.end]}, Span{at[c.start] + shift, at[c.start] + shift + length}
+		shift += length - (at[c.end] - at[c.start])
+	}
+	find := func(spans []Span, offset int) (int, bool) {
+		i := sort.Search(len(spans), func(i int) bool { return spans[i].End > offset })
+		return i, i < len(spans) && spans[i].Start <= offset
+	}
+	from, to, goesWith := tokenize(kept), tokenize(rival), make([]int, len(passages))
+	for _, c := range slices.Concat(counterparts(from, to, (*tokenized).paragraphs), counterparts(from, to, (*tokenized).sentences)) {
+		i, leaves := find(was, from.at[c.old.start])
+		if k, arrives := find(is, to.at[c.now.start]); leaves && arrives && (c.sure || c.same) {
+			goesWith[min(i, k)] = max(goesWith[min(i, k)], i, k)
+		}
+	}
+	last := -1
+	for i, c := range passages {
+		if n := len(whole) - 1; i <= last {
+			whole[n].with, whole[n].end = append(append(whole[n].with, old[whole[n].end:c.start]...), c.with...), c.end
+		} else {
+			whole = append(whole, change{c.start, c.end, slices.Clone(c.with)})
+		}
+		last = max(last, goesWith[i])
+	}
+	return whole
 }
 
 // rivalOf returns what a merge would be if lost had won every clash. With it come, by their wordings there, the paragraphs that could have the changes of both.

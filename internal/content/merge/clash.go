@@ -25,7 +25,7 @@ func inOrder(all []*alteration) {
 	slices.SortStableFunc(all, func(x, y *alteration) int { return cmp.Or(x.start-y.start, x.end-y.end, rank(x)-rank(y)) })
 }
 
-// voidRepeats voids each alteration that the other side has made too, or has made and carried on.
+// voidRepeats voids each alteration that the other side has made too, or has made and added to.
 func (m *merger) voidRepeats() {
 	for i, x := range m.all {
 		for _, y := range m.all[i+1:] {
@@ -38,12 +38,23 @@ func (m *merger) voidRepeats() {
 			if len(x.wording()) < len(y.wording()) {
 				short, long = x, y
 			}
-			if slices.Equal(short.wording(), long.wording()[:len(short.wording())]) {
+			if long.includes(short) {
 				short.drop()
 				long.repeated = len(short.wording()) == len(long.wording())
 			}
 		}
 	}
+}
+
+// includes reports whether an alteration begins with a shorter one's wording, or adds its sentences among others.
+func (a *alteration) includes(short *alteration) bool {
+	n, adds := len(short.wording()), a.inserts() && a.isWhole() && short.isWhole()
+	for place := a.now.start; place+n <= a.now.end; place++ {
+		if (place == a.now.start || adds && a.by.between[place] && a.by.between[place+n]) && slices.Equal(short.wording(), a.by.tokens[place:place+n]) {
+			return true
+		}
+	}
+	return false
 }
 
 // drop voids an alteration. The passages that it would have brought stay where they were.
@@ -67,7 +78,7 @@ func (m *merger) touch(x, y *alteration) bool {
 		return false
 	case y.start < x.end:
 		return !x.deletes() || !y.addsParagraphs() || !x.opensParagraph() // 2
-	case sharesSentence(x, y):
+	case sharesSentence(x, y), m.shareNewParagraph(x, y):
 		return true
 	case x.end == y.start && y.addsParagraphs():
 		return !x.closesParagraph()
@@ -75,7 +86,7 @@ func (m *merger) touch(x, y *alteration) bool {
 		return true // It adds to a paragraph that is gone.
 	}
 	for place := x.end; place <= y.start; place++ { // 3
-		if m.base.between[place] && (place > x.end || x.closes()) && (place < y.start || y.opens()) {
+		if m.base.between[place] && (place > x.end || x.closes()) && (place < y.start || y.opens()) && !x.splits(y.by, place) && !y.splits(x.by, place) {
 			return false
 		}
 	}
@@ -105,6 +116,22 @@ func sharesSentence(x, y *alteration) bool {
 	return false
 }
 
+// shareNewParagraph reports whether both add a paragraph, however short, that is no line which the text repeats.
+func (m *merger) shareNewParagraph(x, y *alteration) bool {
+	if x.stretch != y.stretch || !x.addsParagraphs() || !y.addsParagraphs() {
+		return false
+	}
+	added := func(a *alteration) []string { return strings.Split(strings.Join(a.wording(), " "), paragraphEnd) }
+	ofY := count(added(y))
+	return slices.ContainsFunc(added(x), func(paragraph string) bool {
+		paragraph = strings.TrimSpace(paragraph)
+		return isWord(paragraph) && ofY[paragraph] > 0 && !slices.Contains(m.base.wordings(m.base.paragraphs()), paragraph)
+	})
+}
+
+// keepsApart reports whether edits on the two sides of a token do not touch. It is a word, the wall of a table's cell, or the end of a tick box.
+func keepsApart(token string) bool { return isWord(token) || token == "|" || token == "]" }
+
 // clashes returns the runs of alterations that touch each other. All those in a tied stretch do.
 func (m *merger) clashes() (groups [][]*alteration) {
 	tied := m.tied
@@ -125,7 +152,7 @@ func (m *merger) clashes() (groups [][]*alteration) {
 			last = max(last, lastTied)
 		}
 		reach := x.end
-		for reach < len(m.base.tokens) && !isWord(m.base.tokens[reach]) {
+		for reach < len(m.base.tokens) && !keepsApart(m.base.tokens[reach]) {
 			reach++
 		}
 		for n := i + 1; n < len(live) && live[n].start <= reach; n++ {

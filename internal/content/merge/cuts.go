@@ -4,13 +4,14 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // Cuts is what edits have taken out of a text. Any of it may tell who someone is, so no other text may have it again, as [word] says.
-// It holds only hashes, which mean nothing to another process.
-type Cuts map[mark]bool
+// It holds only hashes, which mean nothing to another process. Only a mark for [inOtherForms] has a stem.
+type Cuts map[mark]*stem
 
-// CutsOf returns what an edit has taken out. If that was typed, a word which has only gained letters is no cut.
+// CutsOf returns what an edit has taken out. A word that was only respelled is no cut. Nor, if the edit was typed, is one which has only gained letters.
 func CutsOf(before, after string, typed bool) Cuts {
 	return cutsOf(wordsAmong(words(before)), wordsAmong(words(after)), typed)
 }
@@ -24,9 +25,10 @@ func cutsOf(old, now []word, typed bool) Cuts {
 		gain[w.text]++
 	}
 	near := pairsOf(now) // neighbours that now have one new word between them, or none
+	came := map[[2]string]word{}
 	for _, w := range now {
 		if gain[w.text] > 0 && w.form != asName {
-			near[[2]string{w.before, w.after}] = true
+			near[[2]string{w.before, w.after}], came[[2]string{w.before, w.after}] = true, w
 		}
 	}
 	cuts, keys := Cuts{}, typing{}
@@ -34,13 +36,14 @@ func cutsOf(old, now []word, typed bool) Cuts {
 		keys = typingOf(old, now)
 	}
 	for _, w := range old {
-		if gain[w.text] >= 0 || keys.wentInto(w) {
+		if with, replaced := came[[2]string{w.before, w.after}]; gain[w.text] >= 0 || keys.wentInto(w) || replaced && with.respells(w) {
 			continue
 		}
 		paraphrased := gain[w.before] >= 0 && gain[w.after] >= 0 && !near[[2]string{w.before, w.after}]
 		for _, mark := range w.marksIfCut(paraphrased) {
-			cuts[mark] = true
+			cuts[mark] = nil
 		}
+		cuts.addStem(w)
 	}
 	cuts.spare(now)
 	return cuts
@@ -51,17 +54,14 @@ func IsAnotherText(before, after string) bool {
 	return 2*CutsOf(before, after, false).In(before) > len(wordsAmong(words(before)))
 }
 
-// NamesCutOf is [CutsOf] for only the words that have a capital. It has none if after lacks most of before, and so is another text.
+// NamesCutOf is [CutsOf] for only the words that have a capital.
 func NamesCutOf(before, after string) Cuts {
 	old, cuts := wordsAmong(words(before)), Cuts{}
-	if IsAnotherText(before, after) {
-		return cuts
-	}
 	for _, w := range old {
 		if w.form == asName {
-			cuts[w.markAs(withCapital)] = true
+			cuts[w.markAs(withCapital)] = nil
 		} else if w.form == opening && w.standsAlone() && !w.slight() {
-			cuts[w.markAs(unlessSlight)] = true
+			cuts[w.markAs(unlessSlight)] = nil
 		}
 	}
 	cuts.Spare(after)
@@ -130,7 +130,20 @@ func ChangedLines(before, after string) (old, now string) {
 func (c Cuts) Add(more Cuts) { maps.Copy(c, more) }
 
 // Drop drops those that are among some others.
-func (c Cuts) Drop(others Cuts) { maps.DeleteFunc(c, func(m mark, _ bool) bool { return others[m] }) }
+func (c Cuts) Drop(others Cuts) {
+	maps.DeleteFunc(c, func(m mark, _ *stem) bool { return others.marked(m) })
+}
+
+func (c Cuts) marked(m mark) bool {
+	_, is := c[m]
+	return is
+}
+
+func (c Cuts) addStem(w word) {
+	if w.mayBeName() {
+		c[w.markAs(inOtherForms)] = stemOf(w)
+	}
+}
 
 // Spare drops what a later text of the cutter's has, since that was put back knowingly.
 func (c Cuts) Spare(text string) {
@@ -149,6 +162,9 @@ func (c Cuts) spare(text []word) {
 		for _, mark := range append(w.marksIfCut(true), w.markAs(unlessSlight)) {
 			delete(c, mark)
 		}
+		if w.mayBeName() {
+			delete(c, w.markAs(inOtherForms))
+		}
 	}
 }
 
@@ -162,14 +178,16 @@ func (c Cuts) find(tokens []string) (found []int) {
 	return found
 }
 
-// Ask adds some words for [Cuts.Returned] alone.
+// Ask adds some words for [Cuts.Returned] and [Cuts.OtherForms] alone.
 func (c Cuts) Ask(words []string) {
 	for _, text := range words {
-		c[word{text: strings.ToLower(text)}.markAs(toAsk)] = true
+		w := word{text: strings.ToLower(text), form: formAt([]string{text}, 0)}
+		c[w.markAs(toAsk)] = nil
+		c.addStem(w)
 	}
 }
 
-// Returned returns the words of a text that were cut. Unlike [Cuts.In] it spares none for being short.
+// Returned returns the words of a text that were cut. Unlike [Cuts.In] it spares none for being short, but only the [grammarWords].
 func (c Cuts) Returned(text string) (found []Span) {
 	if len(c) == 0 {
 		return nil
@@ -177,11 +195,18 @@ func (c Cuts) Returned(text string) (found []Span) {
 	tokens := words(text)
 	at := offsets(tokens)
 	for _, w := range wordsAmong(tokens) {
-		if c.has(w) || c[w.markAs(toAsk)] {
+		if (c.has(w) || c.marked(w.markAs(toAsk))) && !w.isGrammar() {
 			found = append(found, Span{at[w.token], at[w.token+1]})
 		}
 	}
 	return found
+}
+
+// ToAsk returns, in order, both what has [Cuts.Returned] and its [Cuts.OtherForms].
+func (c Cuts) ToAsk(text, kept string) []Span {
+	found := append(c.Returned(text), c.OtherForms(text, kept)...)
+	slices.SortFunc(found, func(x, y Span) int { return x.Start - y.Start })
+	return slices.Compact(found)
 }
 
 // In counts the words of a text that were cut.
@@ -192,9 +217,9 @@ func (c Cuts) In(text string) int {
 	return len(c.find(words(text)))
 }
 
-// AddedTo reports whether a text has a word that was cut, and has it more often than any of the texts that it was made from.
-// A slight one does not count, since it may be the start of another.
-func (c Cuts) AddedTo(text string, bases ...string) bool {
+// AddedTo reports whether a text has a word [Cuts.ToAsk], and has it more often than any of the texts that it was made from.
+// One of two small letters does not count, since it is mostly the start of another. Nor does the start of one that runs into a word which was kept.
+func (c Cuts) AddedTo(text, kept string, bases ...string) bool {
 	if len(c) == 0 {
 		return false
 	}
@@ -204,11 +229,16 @@ func (c Cuts) AddedTo(text string, bases ...string) bool {
 			had[word] = max(had[word], n)
 		}
 	}
-	return slices.ContainsFunc(wordsAmong(words(text)), func(w word) bool { return !w.slight() && now[w.text] > had[w.text] && c.has(w) })
+	return slices.ContainsFunc(c.ToAsk(text, kept), func(at Span) bool {
+		typed := text[at.Start:at.End]
+		lower := strings.ToLower(typed)
+		runsOn := unicode.IsLower(firstRune(typed)) && lastPart(typed) != typed && strings.Contains(kept, lastPart(typed))
+		return now[lower] > had[lower] && !runsOn && (typed != lower || !word{text: lower, form: opening}.slight())
+	})
 }
 
 func (c Cuts) has(w word) bool {
-	return slices.ContainsFunc(w.marks(), func(m mark) bool { return c[m] })
+	return slices.ContainsFunc(w.marks(), c.marked)
 }
 
 // Exposure says how much a word is written like a name.
@@ -228,23 +258,9 @@ func (c Cuts) ExposureIn(text string) (worst Exposure) {
 	for _, w := range wordsAmong(words(text)) {
 		if w.form == asName && c.has(w) {
 			return Name
-		} else if w.form == opening && !w.slight() && c[w.markAs(unlessSlight)] {
+		} else if w.form == opening && !w.slight() && c.marked(w.markAs(unlessSlight)) {
 			worst = PerhapsName
 		}
 	}
 	return worst
-}
-
-// Blanked returns a text with a [Blank] in the place of what was cut.
-func (c Cuts) Blanked(text string) string {
-	tokens := words(text)
-	found := c.find(tokens)
-	if len(found) == 0 {
-		return text
-	}
-	goes := make([]bool, len(tokens))
-	for _, i := range found {
-		goes[i] = true
-	}
-	return c.Blanked(blanked(tokens, goes)) // Words have new neighbours.
 }

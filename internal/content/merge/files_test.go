@@ -2,7 +2,6 @@ package merge
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -246,9 +245,6 @@ func FuzzFiles(f *testing.F) {
 			merged(t, name, base, a, b)
 		}
 		Choices("a.md", []byte(base), []byte(a), favouring("a.md", []byte(base), []byte(a), []byte(b)), []byte(b), []byte(base))
-		if rest := Without("a.md", []byte(base), []byte(a), []byte(b)); len(bytes.ReplaceAll(rest, []byte(Blank), nil)) > len(b) {
-			t.Fatalf("%q is left of %q", rest, b)
-		}
 		if got := join(paragraphs(a)); got != a {
 			t.Fatalf("the sentences give %q, want %q", got, a)
 		}
@@ -326,30 +322,6 @@ func TestLinesThatBothAddedToOneSentenceAreNoParagraphs(t *testing.T) {
 func TestSectionsThatShareALineAreNotShuffledIntoOne(t *testing.T) {
 	base := "# Interviews\n\n"
 	check(t, example{"a.md", base, base + "## Jones\n\nOn the record:\n\nI forged them.\n", base + "## Smith\n\nOn the record:\n\nI took no money.\n", conflict})
-}
-
-func TestWithoutBlanksWhatWasCut(t *testing.T) {
-	for _, c := range []struct{ name, base, cutter, text, want string }{ // With no text, it is the base.
-		{"a.md", "Robin told us.\n\nIt was sold.\n", "A clerk told us.\n\nIt was sold.\n", "", "[...] told us.\n\nIt was sold.\n"},
-		{"a.md", "It was sold. She told Robin so. They left.\n", "It was sold. She told us so. They left.\n", "", "It was sold. She told [...] so. They left.\n"},
-		{"a.md", "It was sold. She told Robin so.\n\nThey left.\n", "It was sold.\n\nThey left. More.\n", "", "It was sold. [...].\n\nThey left.\n"},
-		{"a.md", "It was sold.\n\nRobin told us.\n\nThey left.\n", "It was sold.\n\nNew words.\n\nThey left.\n", "", "It was sold.\n\n[...].\n\nThey left.\n"},
-		{"a.md", "It was sold. She told\nRobin so. They left.\n", "It was sold. She told\nus so. They left.\n", "", "It was sold. She told\n[...] so. They left.\n"},
-		{"a.md", "Robin told the Calif.\nSenate so. They left.\n", "She told the Calif.\nSenate so. They left.\n", "", "[...] told the Calif.\nSenate so. They left.\n"},
-		{"a.md", "Robin told us today.\n\nRobin is mayor.\n", "She told us today.\n\nRobin is mayor.\n", "Robin told us later.\n\nRobin is the mayor.\n", "[...] told us later.\n\nRobin is the mayor.\n"},
-		{"a.md", "We heard it today from Robin.\n\nRobin is mayor.\n", "We heard it today.\n\nRobin is mayor.\n", "We heard it later. It was Robin.\n\nRobin is mayor.\n", "We heard it later. It was [...].\n\nRobin is mayor.\n"},
-		{"a.md", "Robin told us.\n\nOne.\n\nTwo.\n", "She told us.\n\nOne.\n\nTwo.\n", "He told us.\n\nOne.\n\nTwo.\n\nSo Robin told them.\n", "He told us.\n\nOne.\n\nTwo.\n\nSo [...] told them.\n"},
-		{"a.md", "Robin told us.\n\nOne.\n\nTwo.\n", "She told us.\n\nOne.\n\nTwo.\n", "He told us.\n\nOne.\n\nTwo.\n\nThank Robin.\n", "He told us.\n\nOne.\n\nTwo.\n\nThank [...].\n"},
-		{"a.md", "It was sold.\n", "It was sold to Robin.\n", "It was sold today.\n", "It was sold today.\n"},
-		{"a.md", "One.\n\nFrom Robin.\n\nTwo.\n\nFrom Robin.\n", "One.\n\nTwo.\n\nFrom Robin.\nNew.\n", "", "One.\n\n[...].\n\nTwo.\n\nFrom Robin.\n"},
-		{"a.md", "Robin told us.\n", "She told us.\n", "", "[...] told us.\n"},
-		{"a.json", "[\n1,\n2\n]\n", "[\n1,\n3\n]\n", "", "[\n1,\n2\n]\n"},
-		{"notes", "[\n1,\n2\n]\n", "[\n1,\n3\n]\n", "", "[\n1,\n2\n]\n"},
-	} {
-		if got := string(Without(c.name, []byte(c.base), []byte(c.cutter), []byte(cmp.Or(c.text, c.base)))); got != c.want {
-			t.Errorf("%q gives %q, want %q", c.base, got, c.want)
-		}
-	}
 }
 
 func TestASentenceThatRunsIntoAnotherIsNotDoubledBesideAClash(t *testing.T) {

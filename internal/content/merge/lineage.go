@@ -4,40 +4,19 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // paragraph is one paragraph of a text, and where it comes from.
 type paragraph struct {
-	// gap is the space before it.
-	gap, text string
+	text string
 	// id is its number in the base, if it is that paragraph or a rewording of it. An added one has a higher number.
 	id int
 	// share is how much of their words the two have in common. It is 1 or more for the same text.
 	share float64
 }
 
-// prose is a text as paragraphs, and the space after the last.
-type prose struct {
-	list []*paragraph
-	end  string
-	// place has the position of each paragraph, by its id.
-	place map[int]int
-}
-
-func proseOf(text string) *prose {
-	p := new(prose)
-	for _, token := range paragraphs(text) {
-		if isGap(token) {
-			p.end += token
-			continue
-		}
-		s := &paragraph{gap: p.end, text: strings.TrimRightFunc(token, unicode.IsSpace), id: len(p.list)}
-		p.list, p.end = append(p.list, s), token[len(s.text):]
-	}
-	p.index()
-	return p
-}
+// prose is a text as paragraphs.
+type prose struct{ list []*paragraph }
 
 // proseFrom takes each of some texts for a paragraph.
 func proseFrom(texts []string) *prose {
@@ -45,23 +24,7 @@ func proseFrom(texts []string) *prose {
 	for id, text := range texts {
 		p.list = append(p.list, &paragraph{text: text, id: id})
 	}
-	p.index()
 	return p
-}
-
-func (p *prose) index() {
-	p.place = make(map[int]int, len(p.list))
-	for i, s := range p.list {
-		p.place[s.id] = i
-	}
-}
-
-// find returns nil if the text lacks a paragraph.
-func (p *prose) find(id int) *paragraph {
-	if i, found := p.place[id]; found {
-		return p.list[i]
-	}
-	return nil
 }
 
 func (p *prose) texts() []string {
@@ -109,7 +72,6 @@ func (p *prose) trace(base *prose, firstNew int) {
 			}
 		}
 	}
-	p.index()
 }
 
 // likeness is the share of their words that a paragraph which has gone and a new one have in common.
@@ -124,9 +86,9 @@ type likeness struct {
 // identical is the share of a paragraph that has only moved.
 const identical = 3
 
-// score puts a fair likeness in the same place before a better one elsewhere.
+// score puts a fair likeness in the same place before a better one elsewhere, unless that is close.
 func (l likeness) score() float64 {
-	if l.inPlace && l.share >= minRewording {
+	if l.inPlace && l.share >= minRewording || l.share >= minClose {
 		return l.share + 1
 	}
 	return l.share
@@ -172,6 +134,8 @@ func (p *prose) likenesses(base *prose, gone map[int]int, came map[*paragraph]in
 func lowerWords(text string) []string {
 	return slices.DeleteFunc(words(strings.ToLower(text)), func(word string) bool { return !isWord(word) })
 }
+
+func countWords(text string) map[string]int { return count(lowerWords(text)) }
 
 func distinctWords(text string) []string {
 	list := lowerWords(text)

@@ -80,7 +80,7 @@ func TestCutsAreBlanked(t *testing.T) {
 		"one that begins a new word":   {"Ask Ann. It is.", "Ask her. It is annual.", true, "To Ann.", "To [...]."},
 		"a whole one that is replaced": {"Take Ann", "Take Annual", false, "Ask Ann.", "Ask [...]."},
 	} {
-		if got := merge.CutsOf(c.before, c.after, c.typed).Blanked(c.text); got != c.want {
+		if got, _ := merge.CutsOf(c.before, c.after, c.typed).BlankedAt(c.text, c.text, nil); got != c.want {
 			t.Errorf("%s: got %q", name, got)
 		}
 	}

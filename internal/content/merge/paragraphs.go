@@ -1,11 +1,12 @@
 package merge
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"harborline/internal/base/lazyre"
 )
 
 // Nothing tells "the secret. General" from "the secret. Police came", so no stop inside a line parts two changes.
@@ -42,12 +43,12 @@ func isGap(token string) bool { return strings.TrimSpace(token) == "" }
 
 var (
 	// blockStart matches a line that cannot be the rest of a sentence: a blank one, a heading, an item of a list or a row of a table.
-	blockStart = regexp.MustCompile(`^[ \t]*(\r?\n|$|#{1,6} |[-*+] |\||` + "```)")
+	blockStart = lazyre.New(`^[ \t]*(\r?\n|$|#{1,6} |[-*+] |\||` + "```)")
 	// listItem also matches a numbered item, which could be the rest of a sentence, as in "am\n3. Mai".
-	listItem = regexp.MustCompile(`^[ \t]*([-*+] |\||\d{1,3}[.)] )`)
+	listItem = lazyre.New(`^[ \t]*([-*+] |\||\d{1,3}[.)] )`)
 )
 
-func begins(pattern *regexp.Regexp, text string) bool {
+func begins(pattern *lazyre.Regexp, text string) bool {
 	return pattern.MatchString(text[:min(len(text), maxIndent)])
 }
 

@@ -84,9 +84,15 @@ func (s story) edit(r *rand.Rand, firstNew int, reword func(*claim)) (edited sto
 // checkClash calls fail if a merge in which a won a clash doubles a sentence, loses one that both have, or brings back one that either cut.
 // Only the winner's passage may keep what the loser cut. That is then reported as spared, so that the writers are asked, and a strict merge leaves it out.
 func checkClash(base, a, b story, m Merged, fail func(why string, c any)) {
-	if len(Choices("a.md", base.bytes(), a.bytes(), m.Text, b.bytes(), m.Text)) == 0 {
+	choices := Choices("a.md", base.bytes(), a.bytes(), m.Text, b.bytes(), m.Text)
+	if len(choices) == 0 {
 		fail("there is nothing to choose", nil)
 	}
+	texts := []string{string(m.Text)}
+	for _, c := range choices {
+		texts = append(texts, string(m.Text[:c.Start])+c.Text+string(m.Text[c.End:]))
+	}
+	checkSentences(base, a, b, texts, fail)
 	spared := strings.Join(quoted(m.Text, m.Spared), " ")
 	strict, _ := Prose("a.md", base.bytes(), a.bytes(), b.bytes(), Options{Firm: true, Strict: true})
 	for _, c := range slices.Concat(slices.Concat(base...), slices.Concat(a...), slices.Concat(b...)) {
@@ -105,6 +111,46 @@ func checkClash(base, a, b story, m Merged, fail func(why string, c any)) {
 			if n > 0 && !isSpared || strings.Contains(string(strict.Text), c.String()) {
 				fail("it was cut or reworded, and is back", c)
 			}
+		}
+	}
+}
+
+// checkSentences is for a merge, and for what each choice alone makes of it. Each of them has only sentences that a side wrote or that have
+// the changes of both, none twice, and all that both sides have. Every sentence that a side wrote is in one of them.
+func checkSentences(base, a, b story, texts []string, fail func(why string, c any)) {
+	rests, seen := slices.Clone(texts), map[int]bool{}
+	for _, c := range slices.Concat(slices.Concat(a...), slices.Concat(b...)) {
+		if seen[c.subject] {
+			continue
+		}
+		seen[c.subject] = true
+		old, _ := base.find(c.subject)
+		ofA, inA := a.find(c.subject)
+		ofB, inB := b.find(c.subject)
+		wordings, both := []claim{c}, claim{c.subject, c.shape, ofA.verb, ofB.figure}
+		if inA && inB {
+			wordings = []claim{ofA, ofB, both}
+		}
+		isThere := func(c claim) bool { return strings.Contains(strings.Join(texts, "\n"), c.String()) }
+		for _, own := range wordings {
+			if own != old && !isThere(own) && !isThere(both) {
+				fail("it is neither in the text nor offered whole", own)
+			}
+		}
+		for i := range rests {
+			n := 0
+			for _, wording := range wordings {
+				n += strings.Count(rests[i], wording.String())
+				rests[i] = strings.ReplaceAll(rests[i], wording.String(), "")
+			}
+			if n > 1 || n == 0 && inA && inB {
+				fail(fmt.Sprintf("text %d has it %d times", i, n), c)
+			}
+		}
+	}
+	for i, rest := range rests {
+		if strings.TrimSpace(rest) != "# Harbour board under fire" {
+			fail(fmt.Sprintf("nobody wrote this of text %d", i), rest)
 		}
 	}
 }

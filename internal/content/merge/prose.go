@@ -13,7 +13,7 @@ type Options struct {
 	// Strict puts a [Blank] for every word that a clash would keep though the other side deleted it. Otherwise only one that is written like a name gets it.
 	// Verbatim puts none.
 	Strict, Verbatim bool
-	// Hold has the IDs of the typed passages to leave out. One that replaced other words leaves a [Blank].
+	// Hold has the IDs of the typed passages to leave out. One that replaced other words, or is part of a rewording, leaves a [Blank].
 	Hold []int
 }
 
@@ -40,7 +40,7 @@ type Typed struct {
 //  1. What either side deleted stays deleted, and what either typed stays.
 //  2. A paragraph or a sentence that one side moved takes the other's edits with it. If both moved it, it appears once.
 //  3. Edits clash if they touch, as [merger.touch] says. So do all those to a stretch in which it is unsure whose a repeated line is.
-//     That passage gets one side's wording, and the other side is Lost.
+//     The sentences of that passage get one side's wording, and the other side is Lost.
 //  4. Spaces, line ends and the end of the file are merged apart from the words.
 //
 // It reports false if the texts are not prose, or the result would mix encodings or be ill formed.
@@ -98,7 +98,11 @@ func (m *merger) run(withMoves bool) bool {
 	}
 	inOrder(m.all)
 	m.voidRepeats()
-	for _, group := range m.clashes() {
+	clashes := m.clashes()
+	if !m.mixing {
+		clashes = m.inWholeSentences(clashes)
+	}
+	for _, group := range clashes {
 		if !m.mixing || overlaps(group) {
 			m.decide(group)
 		}

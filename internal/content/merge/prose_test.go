@@ -45,6 +45,8 @@ func TestEditsThatDoNotTouchMergeByPlace(t *testing.T) {
 		"a moved section":            {"# A|A one.|A two.|# B|B one.|B two.|B three.", "# B|B one.|B two.|B three.|# A|A one.|A two.", "# A|A one.|A new.|A two.|# B|B one.|B two.|B three.", "# B|B one.|B two.|B three.|# A|A one.|A new.|A two."},
 		"beside a similar paragraph": {"The port paid for the ramp.|Two.|Three.", "Two.|Three.|The port paid for the old ramp.", "The port paid for the ramp.|New words.|Two.|Three.", "New words.|Two.|Three.|The port paid for the old ramp."},
 		"items of a list":            {"- milk\n- eggs|End.", "- milk\n- tea\n- eggs|End.", "- milk\n- eggs\n  - brown|End.", "- milk\n- tea\n- eggs\n  - brown|End."},
+		"a paragraph that both add":  {"One.|End.", "One.|## Two|End.", "One.|Before it.|## Two|After it.|End.", "One.|Before it.|## Two|After it.|End."},
+		"a sentence that both add":   {"One. End.", "One. We both typed this. End.", "One. Look. We both typed this. End.", "One. Look. We both typed this. End."},
 		"typing that was seen":       {"One.", "One. The mayor", "One. The mayor left.", "One. The mayor left."},
 		"sentences that begin alike": {"Mr. Lund left. Mr. Berg came.", "Mr. Berg came.", "Mr. Lund left. It rained. Mr. Berg came.", "It rained. Mr. Berg came."},
 		"Chinese":                    {"市长昨天收了两万元。工人罢工。", "法官昨天收了两万元。工人罢工。", "市长昨天收了两万元。他否认。工人复工。", "法官昨天收了两万元。他否认。工人复工。"},
@@ -62,6 +64,13 @@ func TestEditsThatDoNotTouchMergeByPlace(t *testing.T) {
 	}
 }
 
+func TestCellsAndTickBoxesMergeApartFromTheirNeighbours(t *testing.T) {
+	check(t,
+		example{"a.md", "| Ramp | 400 | yes |\n", "| Ramp | 450 | yes |\n", "| Ramp | 400 | partly |\n", "| Ramp | 450 | partly |\n"},
+		example{"a.md", "- [ ] photos\n- [ ] map\n", "- [x] photos\n- [ ] map\n", "- [ ] new photos\n- [ ] map\n", "- [x] new photos\n- [ ] map\n"},
+	)
+}
+
 func TestLineEndsAndTheEndOfTheFileMergeApartFromTheWords(t *testing.T) {
 	check(t,
 		example{"a.md", "One.\n\nTwo.\n", "First.\n\nTwo.", "One.\n\nTwo.\n\nThree.\n", "First.\n\nTwo.\n\nThree."},
@@ -77,14 +86,16 @@ func TestOnlyThePassageWhereEditsTouchClashes(t *testing.T) {
 		lost             [2]bool
 		spared           []string
 	}{
-		"one word":             {"It cost four million in May.", "It cost five million in May.", "It cost six million in June.", "It cost five million in June.", [2]bool{false, true}, nil},
-		"neighbours":           {"It cost 4 million.", "It cost 40 million.", "It cost 4 billion.", "It cost 40 million.", [2]bool{false, true}, []string{"million"}},
-		"beside a name":        {"We met Robin there.", "We met Robin here.", "We met him there.", "We met him there.", [2]bool{true, false}, []string{"there"}},
-		"two names":            {"We met Robin Quill.", "We met Mr Quill.", "We met Robin X.", "We met Mr [...].", [2]bool{true, true}, nil},
-		"a deleted sentence":   {"One. The clerk saw it.", "One. The clerk saw all.", "One.", "One.", [2]bool{true, false}, nil},
-		"a deleted paragraph":  {"One.\n\nThe clerk saw it.", "One.\n\nThe clerk saw it. She rang.", "One.", "One.", [2]bool{true, false}, nil},
-		"sentences run on":     {"It rained. Ships waited.", "It rained unless Ships waited.", "It rained. We left. Ships waited.", "It rained unless Ships waited.", [2]bool{false, true}, nil},
-		"two states of a text": {"One.", "One. We both typed this. So.", "One. No. We both typed this.", "One. We both typed this. So.", [2]bool{false, true}, nil},
+		"one word":                {"It cost four million. It ends in May.", "It cost five million. It ends in May.", "It cost six million. It ends in June.", "It cost five million. It ends in June.", [2]bool{false, true}, nil},
+		"one sentence":            {"It cost four million in May.", "It cost five million in May.", "It cost six million in June.", "It cost six million in June.", [2]bool{true, false}, nil},
+		"neighbours":              {"It cost 4 million.", "It cost 40 million.", "It cost 4 billion.", "It cost 40 million.", [2]bool{false, true}, []string{"million"}},
+		"beside a name":           {"We met Robin there.", "We met Robin here.", "We met him there.", "We met him there.", [2]bool{true, false}, []string{"there"}},
+		"two names":               {"We met Robin Quill.", "We met Mr Quill.", "We met Robin X.", "We met Mr [...].", [2]bool{true, true}, nil},
+		"a deleted sentence":      {"One. The clerk saw it.", "One. The clerk saw all.", "One.", "One.", [2]bool{true, false}, nil},
+		"a deleted paragraph":     {"One.\n\nThe clerk saw it.", "One.\n\nThe clerk saw it. She rang.", "One.", "One.", [2]bool{true, false}, nil},
+		"sentences run on":        {"It rained. Ships waited.", "It rained unless Ships waited.", "It rained. We left. Ships waited.", "It rained unless Ships waited.", [2]bool{false, true}, nil},
+		"a heading that both add": {"One.", "One.\n\nMine.\n\n## Two", "One.\n\nYours.\n\n## Two", "One.\n\nMine.\n\n## Two", [2]bool{false, true}, nil},
+		"two states of a text":    {"One.", "One. We both typed this. So.", "One. No. We both typed this.", "One. We both typed this. So.", [2]bool{false, true}, nil},
 	} {
 		got := mergeProse(t, c.base, c.a, c.b, Options{})
 		if string(got.Text) != c.want || got.Lost != c.lost || !slices.Equal(quoted(got.Text, got.Spared), c.spared) {

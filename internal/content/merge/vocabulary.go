@@ -29,6 +29,12 @@ func (v Vocabulary) Has(word string) bool {
 	return found
 }
 
+// Mentions returns whether a text has a word or, in a script without spaces, a passage of several.
+func Mentions(text string) func(string) bool {
+	v := VocabularyOf(text)
+	return func(word string) bool { return v.Has(word) || len(words(word)) > 1 && strings.Contains(text, word) }
+}
+
 // Drops reports whether a merge lacks a word that both sides have.
 func Drops(merged, a, b []byte) bool {
 	kept, ofB := VocabularyOf(string(merged)), VocabularyOf(string(b))

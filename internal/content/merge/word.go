@@ -90,6 +90,8 @@ const (
 	onlyAsName   reach = "!"
 	// toAsk is for any word at all that is gone from the whole text. It is enough for a question, and for nothing else.
 	toAsk reach = "?"
+	// inOtherForms is for a name that is gone from the whole text. It too is enough only for a question.
+	inOtherForms reach = "~"
 )
 
 func (w word) markAs(r reach) mark { return markOf(string(r), w.text, string(r)) }

@@ -2,17 +2,18 @@ package metadata
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 // This file finds what an Excel sheet keeps in cells, and does not show.
 
 type cell struct{ row, column int }
 
-var cellName = regexp.MustCompile(`^([A-Z]{1,3})(\d+)$`)
+var cellName = lazyre.New(`^([A-Z]{1,3})(\d+)$`)
 
 // cellNamed returns the zero cell for what is no name of one. Its column is good only for comparing.
 func cellNamed(name string) cell {
@@ -107,9 +108,9 @@ func (p part) reportCellLooks(styles []byte, colours palette) (grounds look) {
 
 var (
 	// formatLiteral matches what a number format prints whatever the value, and its conditions and colours.
-	formatLiteral = regexp.MustCompile(`"[^"]*"|[\\_*].|\[[^]hms][^]]*]`)
-	formatValue   = regexp.MustCompile(`(?i)[0#?@ymdhs]|general`)
-	whiteFormat   = regexp.MustCompile(`(?i)\[(white|color ?2)]`)
+	formatLiteral = lazyre.New(`"[^"]*"|[\\_*].|\[[^]hms][^]]*]`)
+	formatValue   = lazyre.New(`(?i)[0#?@ymdhs]|general`)
+	whiteFormat   = lazyre.New(`(?i)\[(white|color ?2)]`)
 )
 
 // hidesValue reports whether a format of Excel's prints something else, or nothing, for a cell that is not zero.

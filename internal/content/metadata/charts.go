@@ -1,10 +1,11 @@
 package metadata
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 // A chart keeps the names of its categories and series, whether or not an axis, a legend or a label shows them.
@@ -101,4 +102,4 @@ func (w *wording) keepCharted(member, value string) {
 }
 
 // givenSeries matches what the office suites call data that nobody has named.
-var givenSeries = regexp.MustCompile(`^((Series|Category|Column|Row) ?(\d+|[A-Z])|Sales|#N/A)$`)
+var givenSeries = lazyre.New(`^((Series|Category|Column|Row) ?(\d+|[A-Z])|Sales|#N/A)$`)

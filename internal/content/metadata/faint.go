@@ -2,16 +2,17 @@ package metadata
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 // Words can be on a page and still not be seen: white, blacked out, tiny, or in the colour of their ground. What lies
 // behind them in an office file takes a layout to tell, so all that could be so are reported.
 
 // These match a size under three points: in half points, in hundredths, and in points.
-var tinyHalves, tinyHundredths, tinyPoints = regexp.MustCompile(`^[0-5]$`), regexp.MustCompile(`^[12]?\d?\d$`), regexp.MustCompile(`^[0-2](\.\d+)?(pt)?$`)
+var tinyHalves, tinyHundredths, tinyPoints = lazyre.New(`^[0-5]$`), lazyre.New(`^[12]?\d?\d$`), lazyre.New(`^[0-2](\.\d+)?(pt)?$`)
 
 // look is what some formatting does to text.
 type look struct {

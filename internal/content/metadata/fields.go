@@ -1,8 +1,9 @@
 package metadata
 
 import (
-	"regexp"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 // fieldKinds says what a field gives away by its name, which the formats largely share.
@@ -43,13 +44,13 @@ func kindOf(name string, otherwise Kind) Kind {
 func (p part) describe(name, value string) { p.add(kindOf(name, Detail), name, value) }
 
 // folders matches the start of a path on someone's disk or file server, up to the file's own name.
-var folders = func() *regexp.Regexp {
+var folders = func() *lazyre.Regexp {
 	const (
 		letter  = `(?:[^"'<>|]|'\pL)`
 		account = `(?:Users|home)[\\/]+[^\\/"<>|]+`
 		root    = `(?:file:/*(?:[a-z]:/)?|[a-z]:[\\/]+)(?:` + account + `)?|/` + account + `|\\\\\w|/(?:Volumes|media|mnt|tmp|var|root)/|\.\./`
 	)
-	return regexp.MustCompile(`(?i)(^|["'\s(=])(?:` + root + `)(?:` + letter + `*[\\/])?`)
+	return lazyre.New(`(?i)(^|["'\s(=])(?:` + root + `)(?:` + letter + `*[\\/])?`)
 }()
 
 // withoutFolders reports the paths in a value, which usually name the user's account, and cuts each down to the file's name.
@@ -62,7 +63,7 @@ func (p part) withoutFolders(field, value string) string {
 }
 
 // homeFolder matches an account's folder in a path that has lost its first slash, as archivers write them.
-var homeFolder = regexp.MustCompile(`(?:^|/)((?:home|Users|run/media|Documents and Settings)/[^/]+)/`)
+var homeFolder = lazyre.New(`(?:^|/)((?:home|Users|run/media|Documents and Settings)/[^/]+)/`)
 
 // memberName returns the name of an archive's member for the copy. What only looks like an account's folder
 // is reported and stays, since it may be a folder that the other members refer to.

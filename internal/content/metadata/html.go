@@ -2,8 +2,9 @@ package metadata
 
 import (
 	"bytes"
-	"regexp"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 
 	"golang.org/x/net/html"
 )
@@ -49,4 +50,4 @@ func htmlElement(p part, node *html.Node) {
 }
 
 // isNotDisplayed reports whether a style, or any rule of a style sheet, hides what it applies to.
-var isNotDisplayed = regexp.MustCompile(`(?i)(^|[\s;{])(display\s*:\s*none|visibility\s*:\s*(hidden|collapse)|opacity\s*:\s*0[.0]*%?\s*($|[;}!]))`).MatchString
+var isNotDisplayed = lazyre.New(`(?i)(^|[\s;{])(display\s*:\s*none|visibility\s*:\s*(hidden|collapse)|opacity\s*:\s*0[.0]*%?\s*($|[;}!]))`).MatchString

@@ -1,10 +1,11 @@
 package metadata
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"harborline/internal/base/lazyre"
 )
 
 var (
@@ -28,7 +29,7 @@ var (
 		unchecked unchanged underscore unknown unlocked upper user val value values variable variant vert vertical view visibility visible void wave wavy weak wedge white whole wide width window wipe with word words wrap
 		year years yellow yes zero zoom cyan hair clr fld dgm bwd fwd spin ppt style fillcolor opacity rotation midpoint diagonal emph entr mouseover callout transparent
 		article book booklet conference email inbook incollection inproceedings journal mastersthesis misc phdthesis proceedings techreport unpublished www`)
-	smallWord = regexp.MustCompile(`[a-z]{3,}`)
+	smallWord = lazyre.New(`[a-z]{3,}`)
 )
 
 // mayBeName reports whether a value in small letters has a word that the formats do not define. Their longer codes have capitals inside.
@@ -37,4 +38,4 @@ func mayBeName(value string) bool {
 		slices.ContainsFunc(smallWord.FindAllString(value, -1), func(word string) bool { return !keywords[word] })
 }
 
-var hexadecimal = regexp.MustCompile(`^#[[:xdigit:]]+$|^[[:xdigit:]-]*\d[[:xdigit:]-]*$`)
+var hexadecimal = lazyre.New(`^#[[:xdigit:]]+$|^[[:xdigit:]-]*\d[[:xdigit:]-]*$`)

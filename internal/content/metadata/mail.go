@@ -12,16 +12,17 @@ import (
 	"mime/quotedprintable"
 	"net/mail"
 	"net/textproto"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 var (
 	// mailStart matches headers that include one that only a mail program writes. A typed memo with From and To is plain text.
-	mailStart = regexp.MustCompile(`(?i)^(\x{feff})?(From .*\n)?(([!-9;-~]+:|[ \t]).*\n)*?(MIME-Version|Received|Delivered-To|Return-Path|Message-ID|Content-Transfer-Encoding):`)
+	mailStart = lazyre.New(`(?i)^(\x{feff})?(From .*\n)?(([!-9;-~]+:|[ \t]).*\n)*?(MIME-Version|Received|Delivered-To|Return-Path|Message-ID|Content-Transfer-Encoding):`)
 	// mailboxSeparator comes before each message of an mbox file.
-	mailboxSeparator = regexp.MustCompile(`(?m)^From \S+ .*\d:\d\d.*\n`)
+	mailboxSeparator = lazyre.New(`(?m)^From \S+ .*\d:\d\d.*\n`)
 )
 
 func isMail(file []byte) bool { return mailStart.Match(file[:min(len(file), 16<<10)]) }

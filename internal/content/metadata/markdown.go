@@ -2,9 +2,10 @@ package metadata
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 
 	"github.com/yuin/goldmark"
 	"github.com/yuin/goldmark/ast"
@@ -18,16 +19,16 @@ import (
 
 var (
 	// markdownComments match HTML's, and the definition of a link to nowhere, which writers use as one. Programs differ on where those may stand.
-	markdownComments = []*regexp.Regexp{regexp.MustCompile(`(?s)<!--(.*?)-->`), regexp.MustCompile(`\]: *(?:#|<>) +(.*)`)}
-	footnoteText     = regexp.MustCompile(`(?m)^ *\[\^([^\]\s]+)\]:(.*(?:\n[^\[\r\n].*|\n\s*\n(?:\t|    ).*)*)`)
+	markdownComments = []*lazyre.Regexp{lazyre.New(`(?s)<!--(.*?)-->`), lazyre.New(`\]: *(?:#|<>) +(.*)`)}
+	footnoteText     = lazyre.New(`(?m)^ *\[\^([^\]\s]+)\]:(.*(?:\n[^\[\r\n].*|\n\s*\n(?:\t|    ).*)*)`)
 	// definitionStart matches the line on which the label of a link's definition ends.
-	definitionStart = regexp.MustCompile(`^[-+*>.)\d \t]*\[?(?:[^\[\]\\]|\\.)*\]:`)
+	definitionStart = lazyre.New(`^[-+*>.)\d \t]*\[?(?:[^\[\]\\]|\\.)*\]:`)
 	// tableRule matches the line under a table's heading, and rowStart what comes before a row's first cell.
-	tableRule = regexp.MustCompile(`^[>|:\s]*-[-|:\s]*$`)
-	rowStart  = regexp.MustCompile(`^[>\s]*\|?`)
-	tableCell = regexp.MustCompile(`(?:\\\||[^|])*\|?`)
+	tableRule = lazyre.New(`^[>|:\s]*-[-|:\s]*$`)
+	rowStart  = lazyre.New(`^[>\s]*\|?`)
+	tableCell = lazyre.New(`(?:\\\||[^|])*\|?`)
 	// tagStart's group is the name of a tag with nothing else in it.
-	tagStart = regexp.MustCompile(`<(?:[?!]|[a-zA-Z][\w-]*[\s/]|([a-zA-Z]\w*)>)`)
+	tagStart = lazyre.New(`<(?:[?!]|[a-zA-Z][\w-]*[\s/]|([a-zA-Z]\w*)>)`)
 
 	// plainTags show all their text, unless they have other attributes than plainAttributes.
 	plainTags = strings.Fields(`html head body p div span br hr h1 h2 h3 h4 h5 h6 a img b i u s em strong del ins mark small big sub sup abbr cite q time code pre kbd samp var tt

@@ -2,8 +2,9 @@ package metadata
 
 import (
 	"path"
-	"regexp"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 // A presentation's masters keep words that no slide need show: in a footer that is switched off, or on a master that no slide uses.
@@ -17,11 +18,11 @@ type masters struct {
 }
 
 var (
-	masterPart = regexp.MustCompile(`^ppt/(slideLayouts|slideMasters|notesMasters|handoutMasters)/`)
+	masterPart = lazyre.New(`^ppt/(slideLayouts|slideMasters|notesMasters|handoutMasters)/`)
 	// optionalPlaceholders are those that a slide can switch off. What the others say is a prompt.
 	optionalPlaceholders = setOf(`ftr hdr dt footer header date-time`)
 	// emptyPlaceholder matches what the office suites write in one that nobody has filled in.
-	emptyPlaceholder = regexp.MustCompile(`^(<.*>|Footer|Header)$`)
+	emptyPlaceholder = lazyre.New(`^(<.*>|Footer|Header)$`)
 )
 
 func mastersOf(members []member) masters {

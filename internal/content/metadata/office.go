@@ -2,25 +2,26 @@ package metadata
 
 import (
 	"encoding/xml"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
+
+	"harborline/internal/base/lazyre"
 )
 
 // This file has what the two families of office formats share.
 
 // sidePart is a kind of member that an office file can do without.
 type sidePart struct {
-	name *regexp.Regexp
+	name *lazyre.Regexp
 	// kind and what describe it. One with no kind tells nothing.
 	kind Kind
 	what string
 }
 
 func side(pattern string, kind Kind, what string) sidePart {
-	return sidePart{regexp.MustCompile(pattern), kind, what}
+	return sidePart{lazyre.New(pattern), kind, what}
 }
 
 func findSidePart(parts []sidePart, name string) (sidePart, bool) {
@@ -61,7 +62,7 @@ func xmlReader(rule func(p part, e *element)) reader {
 }
 
 // officeNamespace matches the namespaces of the standards and of the two office suites.
-var officeNamespace = regexp.MustCompile(`^(http://(schemas\.(openxmlformats\.org|microsoft\.com)|purl\.(oclc\.)?org|www\.w3\.org|(www\.)?openoffice\.org|sun\.com)/|` +
+var officeNamespace = lazyre.New(`^(http://(schemas\.(openxmlformats\.org|microsoft\.com)|purl\.(oclc\.)?org|www\.w3\.org|(www\.)?openoffice\.org|sun\.com)/|` +
 	`urn:(schemas-microsoft-com|oasis|openoffice|org:documentfoundation):|$)`)
 
 func (e *element) noteNamespaces() {

@@ -3,9 +3,10 @@ package metadata
 import (
 	"encoding/xml"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 var openDocumentSideParts = []sidePart{
@@ -91,7 +92,7 @@ func holdsOpenDocumentText(e *element) bool {
 	return e.within("p", "h", "math") != nil
 }
 
-var clipped = regexp.MustCompile(`[ (,]0*\.?0*[1-9]`)
+var clipped = lazyre.New(`[ (,]0*\.?0*[1-9]`)
 
 func openDocumentElement(p part, e *element) {
 	switch {

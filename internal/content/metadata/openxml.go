@@ -5,9 +5,10 @@ import (
 	"encoding/xml"
 	"net/url"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 const contentTypes = "[Content_Types].xml"
@@ -28,12 +29,12 @@ var (
 	openXMLText = setOf(`t v f instrText formula formula1 formula2 definedName calculatedColumnFormula totalsRowFormula sqref formatCode separator name
 		oddHeader oddFooter evenHeader evenFooter firstHeader firstFooter align attrName tableStyleId txfldGUID pt lvl`)
 	// openXMLBody is the parts that make up what the document shows.
-	openXMLBody = regexp.MustCompile(`^(word/(glossary/)?(document|styles|stylesWithEffects|settings|webSettings|fontTable|numbering|footnotes|endnotes|header|footer)` +
+	openXMLBody = lazyre.New(`^(word/(glossary/)?(document|styles|stylesWithEffects|settings|webSettings|fontTable|numbering|footnotes|endnotes|header|footer)` +
 		`|xl/(workbook|styles|sharedStrings|calcChain|metadata|(worksheets|chartsheets|tables|pivotTables|pivotCache|externalLinks|ctrlProps)/\w+)` +
 		`|ppt/(presentation|presProps|viewProps|tableStyles|(slides|slideLayouts|slideMasters|notesMasters|handoutMasters)/\w+)` +
 		`|(word|xl|ppt)/(theme|charts|diagrams|drawings)/\w+)\d*\.(xml|vml)$`)
 	// openXMLStyles is those of them that only define styles and fonts.
-	openXMLStyles = regexp.MustCompile(`/(styles|stylesWithEffects|fontTable|numbering|tableStyles|theme/\w+|diagrams/(layout|colors|quickStyle)\d*)\.xml$`)
+	openXMLStyles = lazyre.New(`/(styles|stylesWithEffects|fontTable|numbering|tableStyles|theme/\w+|diagrams/(layout|colors|quickStyle)\d*)\.xml$`)
 )
 
 // readOpenXML reads a Word, Excel or PowerPoint file.
@@ -94,7 +95,7 @@ func embeddedReader(m member) reader {
 	return readerFor(m.content)
 }
 
-var webLink = regexp.MustCompile(`(?i)^(https?|mailto|tel):`)
+var webLink = lazyre.New(`(?i)^(https?|mailto|tel):`)
 
 // relationship removes one that leads to a side part or a template, and cuts the path of a linked file down to its name.
 func relationship(p part, e *element, folder string) {
@@ -135,7 +136,7 @@ func isOn(value string) bool { return value == "1" || value == "true" || value =
 func (e *element) switchesOn() bool { return e.attr("val") == "" || isOn(e.attr("val")) }
 
 // cropsAway matches an amount above zero.
-var cropsAway = regexp.MustCompile(`^[0.]*[1-9]`)
+var cropsAway = lazyre.New(`^[0.]*[1-9]`)
 
 func openXMLElement(p part, e *element) {
 	isWord := e.Name.Space == "w"

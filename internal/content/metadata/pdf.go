@@ -5,8 +5,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
+
+	"harborline/internal/base/lazyre"
 
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/model"
@@ -184,7 +185,7 @@ func (d *pdf) unlinkedObjects() {
 }
 
 // pdfSyntax is all that may stand between the objects of a PDF.
-var pdfSyntax = regexp.MustCompile(`%PDF-\d\.\d|%[^\x00-\x7f]{2,}|%%EOF|startxref|xref|trailer|<<|>>|[\s\x00\d\[\]]+|\b[fnR]\b|` +
+var pdfSyntax = lazyre.New(`%PDF-\d\.\d|%[^\x00-\x7f]{2,}|%%EOF|startxref|xref|trailer|<<|>>|[\s\x00\d\[\]]+|\b[fnR]\b|` +
 	`/(Size|Root|Info|Prev|XRefStm|Encrypt|DocChecksum\s*/\w+)|/ID(\s*\[(\s*<[[:xdigit:]]*>|\s*\((\\[\s\S]|[^\\)])*\)){2})?`)
 
 // hasEarlierRevisions reports on the bytes that are in none of the current objects.
@@ -216,7 +217,7 @@ func (d *pdf) hasEarlierRevisions(file []byte) (has bool) {
 	return has
 }
 
-var nullObject = regexp.MustCompile(`^\s*\d+\s+\d+\s+obj\s*(null\s*)?endobj`)
+var nullObject = lazyre.New(`^\s*\d+\s+\d+\s+obj\s*(null\s*)?endobj`)
 
 // describeRevisions reads a file as it was before each update. An update is
 // appended, so a name that a tool has removed is often still there.

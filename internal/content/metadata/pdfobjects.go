@@ -3,8 +3,9 @@ package metadata
 import (
 	"bytes"
 	"maps"
-	"regexp"
 	"slices"
+
+	"harborline/internal/base/lazyre"
 
 	"github.com/pdfcpu/pdfcpu/pkg/filter"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/types"
@@ -268,10 +269,10 @@ func (d *pdf) hiddenContent(dict types.Dict, at pdfPlace) {
 }
 
 // inlinePhoto matches a JPEG that stands among the commands that draw a page.
-var inlinePhoto = regexp.MustCompile(`/DCT(Decode)?[\s\]/]`)
+var inlinePhoto = lazyre.New(`/DCT(Decode)?[\s\]/]`)
 
 // pictureOrText matches the commands that draw one.
-var pictureOrText = regexp.MustCompile(`\b(Do|BI|BT)\b`)
+var pictureOrText = lazyre.New(`\b(Do|BI|BT)\b`)
 
 func (d *pdf) stream(s types.StreamDict, at pdfPlace) types.Object {
 	s.Dict = maps.Clone(s.Dict)

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"html"
 	"io"
-	"regexp"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/model"
 
+	"harborline/internal/base/lazyre"
 	"harborline/internal/base/sandbox"
 	drawn "harborline/internal/content/pdf"
 )
@@ -103,12 +103,12 @@ func (p part) lookAtPages(file []byte) (string, error) {
 const readAloud = "the text for screen readers"
 
 var (
-	ligature = regexp.MustCompile(`^(f[fijlt]{1,2}|t[tif]{1,2}|[sc]t|Th|[\p{Lo}\pM]{1,6})$`)
+	ligature = lazyre.New(`^(f[fijlt]{1,2}|t[tif]{1,2}|[sc]t|Th|[\p{Lo}\pM]{1,6})$`)
 	// numberedTitle matches how a program begins the title of a part that has none.
-	numberedTitle = regexp.MustCompile(`(?i)^(slide|page|sheet|layer|folie|seite|tabelle|diapositiv[ae]|diapo|feuille|hoja|p[aá]gina) ?\d{1,4}\b|^(\d{1,4}|[ivx]{1,5})$`)
+	numberedTitle = lazyre.New(`(?i)^(slide|page|sheet|layer|folie|seite|tabelle|diapositiv[ae]|diapo|feuille|hoja|p[aá]gina) ?\d{1,4}\b|^(\d{1,4}|[ivx]{1,5})$`)
 	// markedText matches the key of such wording among a page's commands, up to the start of its string.
-	markedText = regexp.MustCompile(`/(ActualText|Alt|E)\s*(\(|<[^<])`)
-	richTag    = regexp.MustCompile(`<[^<>]*>`)
+	markedText = lazyre.New(`/(ActualText|Alt|E)\s*(\(|<[^<])`)
+	richTag    = lazyre.New(`<[^<>]*>`)
 )
 
 func (d *pdf) sideText(at pdfPlace, text string) {

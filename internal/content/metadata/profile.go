@@ -2,8 +2,9 @@ package metadata
 
 import (
 	"encoding/binary"
-	"regexp"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 var (
@@ -12,7 +13,7 @@ var (
 		A2B0 A2B1 A2B2 B2A0 B2A1 B2A2 D2B0 D2B1 D2B2 B2D0 B2D1 B2D2 aarg aagg aabg vcgt vcgp ndin hdgm`)
 	profileTexts = setOf("desc dscm cprt dmnd dmdd vued")
 	// stockText matches the words of the profiles that come with every camera and program.
-	stockText = regexp.MustCompile(`(?i)sRGB|IEC ?61966|iec\.ch|Display P3|ProPhoto|Generic|Dot Gain|SWOP|FOGRA|(Rec|BT)\. ?(709|2020|2100)|^(c2|uRGB|sGray|GIMP|FB|IX)$|` +
+	stockText = lazyre.New(`(?i)sRGB|IEC ?61966|iec\.ch|Display P3|ProPhoto|Generic|Dot Gain|SWOP|FOGRA|(Rec|BT)\. ?(709|2020|2100)|^(c2|uRGB|sGray|GIMP|FB|IX)$|` +
 		`Hewlett|Apple (Computer|Inc)|Adobe|Google|Kodak|Artifex|Color Consortium|No copyright|Public Domain|CC0|lcms`)
 )
 

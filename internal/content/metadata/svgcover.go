@@ -3,11 +3,12 @@ package metadata
 import (
 	"cmp"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"harborline/internal/base/lazyre"
 )
 
 // Nothing here draws an SVG. Its text and pictures count as shown only if no shape can lie over them, and one whose outline is not worked out may be anywhere.
@@ -139,7 +140,7 @@ func (e *element) outline(text string) area {
 	return anywhere
 }
 
-var translation = regexp.MustCompile(`^translate\(([^)]+)\)$`)
+var translation = lazyre.New(`^translate\(([^)]+)\)$`)
 
 // placed moves an element's outline to where its groups put it.
 func (e *element) placed(a area) area {

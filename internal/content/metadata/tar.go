@@ -8,13 +8,14 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"time"
+
+	"harborline/internal/base/lazyre"
 )
 
 // leftover matches the files that a system or an editor puts beside the user's own, and that name the user or their other files.
-var leftover = regexp.MustCompile(`(^|/)(__MACOSX/|\._|\.DS_Store$|Thumbs\.db$|desktop\.ini$|\.~lock\.|~\$|\.git/)`)
+var leftover = lazyre.New(`(^|/)(__MACOSX/|\._|\.DS_Store$|Thumbs\.db$|desktop\.ini$|\.~lock\.|~\$|\.git/)`)
 
 // isLeftover reports on an archive's member that is such a file.
 func (p part) isLeftover(name string) bool {

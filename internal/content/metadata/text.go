@@ -3,8 +3,9 @@ package metadata
 import (
 	"bytes"
 	"encoding/base64"
-	"regexp"
 	"slices"
+
+	"harborline/internal/base/lazyre"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -24,10 +25,10 @@ func isText(file []byte) bool {
 
 // Some formats are written in text, but are opened in programs that show only a part of it.
 var (
-	svgStart     = regexp.MustCompile(`(?s)^\s*(<\?.*?\?>\s*|<!.*?>\s*)*<(\w+:)?svg[\s>]`)
-	webPageStart = regexp.MustCompile(`(?is)^\s*(<\?.*?\?>\s*|<!--.*?-->\s*)*<(!doctype\s+html|html|head|meta|body)[\s>]`)
-	xmlStart     = regexp.MustCompile(`(?s)^\s*(<!--.*?-->\s*)*(<\?x|<!DOCTYPE|<[\w:.-]+\s[^>]*xmlns)`)
-	otherStart   = regexp.MustCompile(`(?i)^\s*(\{\\rtf|%!PS|%FDF-|BEGIN:V(CARD|CALENDAR)|-----BEGIN PGP MESSAGE|begin [0-7]{3} |\{\s*"cells"\s*:)`)
+	svgStart     = lazyre.New(`(?s)^\s*(<\?.*?\?>\s*|<!.*?>\s*)*<(\w+:)?svg[\s>]`)
+	webPageStart = lazyre.New(`(?is)^\s*(<\?.*?\?>\s*|<!--.*?-->\s*)*<(!doctype\s+html|html|head|meta|body)[\s>]`)
+	xmlStart     = lazyre.New(`(?s)^\s*(<!--.*?-->\s*)*(<\?x|<!DOCTYPE|<[\w:.-]+\s[^>]*xmlns)`)
+	otherStart   = lazyre.New(`(?i)^\s*(\{\\rtf|%!PS|%FDF-|BEGIN:V(CARD|CALENDAR)|-----BEGIN PGP MESSAGE|begin [0-7]{3} |\{\s*"cells"\s*:)`)
 )
 
 // readText takes plain text to show all that it holds, but for comments, and files that are encoded inside it.

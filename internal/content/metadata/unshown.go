@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"encoding/xml"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
+
+	"harborline/internal/base/lazyre"
 )
 
 // An office file keeps words outside its text: in a filter, the choices of a drop-down, a citation, an index mark, a formula.
@@ -26,23 +27,23 @@ var (
 		ascii hAnsi cs eastAsia bidi typeface panose char font ref sqref r cell-range print-ranges buttons mods transform transformation
 		mime-type control-implementation appName codeName displayName begin end dur formatCode textlink macro spid spids
 		coordsize coordorigin adj eqn connectlocs textboxrect from to points type ProgID ShapeID ObjectID`)
-	layoutAttribute = regexp.MustCompile(`(-name|-names|-address|-addresses|[cC]olor|Cell)$`)
+	layoutAttribute = lazyre.New(`(-name|-names|-address|-addresses|[cC]olor|Cell)$`)
 	// layoutElements have only such attributes.
 	layoutElements = setOf(`pStyle rStyle tblStyle lang themeFontLang compatSetting docPartGallery docPart mathFont rFont
 		graphic-properties drawing-page-properties enhanced-geometry handle equation gradient`)
 	// codeValue matches a value that the format defines: a keyword, a number or a row of them, a colour, an ID.
-	codeValue = regexp.MustCompile(`^([a-z][a-zA-Z0-9:-]*|([-+\d.,:;%#() ]|\d(in|cm|mm|pt|px|deg|E))*|[#{]?[0-9A-F-]{6,}}?|[#A-F0-9a-f]*\d[A-F0-9a-f]*|[-PTYMDHSZ\d:.]*\d[SZ]?|)$`)
-	quoted    = regexp.MustCompile(`"[^"]*"`)
+	codeValue = lazyre.New(`^([a-z][a-zA-Z0-9:-]*|([-+\d.,:;%#() ]|\d(in|cm|mm|pt|px|deg|E))*|[#{]?[0-9A-F-]{6,}}?|[#A-F0-9a-f]*\d[A-F0-9a-f]*|[-PTYMDHSZ\d:.]*\d[SZ]?|)$`)
+	quoted    = lazyre.New(`"[^"]*"`)
 
 	// layoutFields are Word's fields whose code names only styles, bookmarks and formats.
 	layoutFields = setOf(`PAGE NUMPAGES SECTION SECTIONPAGES TOC INDEX REF PAGEREF NOTEREF STYLEREF SEQ SYMBOL
 		DATE TIME CREATEDATE SAVEDATE PRINTDATE`)
 	// givenName matches a name that a program made up: a bookmark's, or a kind of shape with a number.
-	givenName = regexp.MustCompile(`^(_(Toc|Ref|Hlk|Hlt)\d+|_GoBack|_top|_xl[a-z]+\.[\w.]+|OLE_LINK\d+|__(RefHeading|RefNumPara|DdeLink|Fieldmark|UnoMark)_+(Toc)?[\d_]*|` +
+	givenName = lazyre.New(`^(_(Toc|Ref|Hlk|Hlt)\d+|_GoBack|_top|_xl[a-z]+\.[\w.]+|OLE_LINK\d+|__(RefHeading|RefNumPara|DdeLink|Fieldmark|UnoMark)_+(Toc)?[\d_]*|` +
 		`_(heading=h\.\w+|gjdgxs|\d[a-z\d]{5,11})|(?i:((` + strings.Join(strings.Fields(shapeWords), "|") + `)[ :_-]*)*)(\d+(_\d+)?)?)$`)
 	// givenPrompt matches what Word shows in a control that nobody has filled in.
-	givenPrompt = regexp.MustCompile(`^(Click (or tap )?(here )?to enter (text|a date)|Choose an item)\.$`)
-	fieldSwitch = regexp.MustCompile(`\\\*\s*\w+|\\\w\b`)
+	givenPrompt = lazyre.New(`^(Click (or tap )?(here )?to enter (text|a date)|Choose an item)\.$`)
+	fieldSwitch = lazyre.New(`\\\*\s*\w+|\\\w\b`)
 )
 
 // shapeWords are what the office suites call pictures and shapes, in some of their languages.

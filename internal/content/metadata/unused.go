@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 // This file removes the members of an office file that nothing in the copy uses, such as the picture of a deleted paragraph.
@@ -137,7 +138,7 @@ func (p part) unlist(members []member, list string, gone func(*element) bool) {
 	}
 }
 
-var wordText = regexp.MustCompile(`^word/document\d*\.xml$`)
+var wordText = lazyre.New(`^word/document\d*\.xml$`)
 
 func isWordText(m member) bool { return wordText.MatchString(m.Name) }
 
@@ -234,7 +235,7 @@ func beginsWithPageStyle(content []byte) (does bool) {
 }
 
 // openDocumentAsset matches the members that serve only if the text refers to them, and captures the name that it would use.
-var openDocumentAsset = regexp.MustCompile(`^((?i:Pictures|media)/.+|Obj[^/]+)`)
+var openDocumentAsset = lazyre.New(`^((?i:Pictures|media)/.+|Obj[^/]+)`)
 
 // withoutUnusedAssets drops the pictures and objects that an OpenDocument's cleaned text does not refer to, and reports the fields that it does not show.
 func (p part) withoutUnusedAssets(members []member) []member {

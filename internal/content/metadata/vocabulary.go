@@ -1,10 +1,11 @@
 package metadata
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"harborline/internal/base/lazyre"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -14,11 +15,11 @@ type vocabulary map[string]bool
 
 var (
 	// oneWord matches a word, or one character of a script that has no spaces.
-	oneWord = regexp.MustCompile(`[\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}]|[^ \p{Han}\p{Hiragana}\p{Katakana}\p{Thai}]+`)
+	oneWord = lazyre.New(`[\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}]|[^ \p{Han}\p{Hiragana}\p{Katakana}\p{Thai}]+`)
 	// brokenWord matches a hyphen, which may only mark the end of a line. PDFium has a sign of its own for those.
-	brokenWord = regexp.MustCompile(`[-\x{ad}\x{fffd}] ?`)
+	brokenWord = lazyre.New(`[-\x{ad}\x{fffd}] ?`)
 	// linkStart matches what any link may begin with.
-	linkStart = regexp.MustCompile(`(?i)\b(https?|mailto|tel):(//)?(www\.)?`)
+	linkStart = lazyre.New(`(?i)\b(https?|mailto|tel):(//)?(www\.)?`)
 )
 
 // wordsOf returns the words of a text, with no capitals, accents or ligatures.

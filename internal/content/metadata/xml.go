@@ -6,10 +6,11 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"harborline/internal/base/lazyre"
 
 	"golang.org/x/net/html/charset"
 )
@@ -179,7 +180,7 @@ func (p part) startElement(out *bytes.Buffer, e *element, source []byte) {
 	}
 }
 
-var declaredEncoding = regexp.MustCompile(`^<\?xml[^>]*encoding=["']([^"']+)`)
+var declaredEncoding = lazyre.New(`^<\?xml[^>]*encoding=["']([^"']+)`)
 
 // xmlAsUTF8 recodes a whole file before it is parsed, so that the parser's offsets point into it.
 func xmlAsUTF8(file []byte) ([]byte, error) {

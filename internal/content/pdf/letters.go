@@ -35,26 +35,41 @@ func (l letter) showsIn(with, without *image.Gray) bool {
 	return !l.tells() || 2*changed(with, without, l.box, minContrast).Dy() >= l.box.Dy()
 }
 
-// judgeLetters returns the characters of the page, in the order of its text.
-func (s sheet) judgeLetters(ctx context.Context) ([]letter, error) {
-	runs := s.all(enums.FPDF_PAGEOBJ_TEXT)
-	for _, run := range runs {
+// letters returns the characters of the page, in the order of its text.
+func (s sheet) letters(withFonts bool) ([]Letter, error) {
+	for _, run := range s.all(enums.FPDF_PAGEOBJ_TEXT) {
 		if err := s.dropActualText(run); err != nil {
 			return nil, err
 		}
 	}
-	text, err := s.engine.GetPageTextStructured(&requests.GetPageTextStructured{Page: s.page(s.index), Mode: requests.GetPageTextStructuredModeChars})
-	if err != nil || len(text.Chars) == 0 {
-		return nil, err
-	}
-	bare, err := s.without(runs...)
+	text, err := s.engine.GetPageTextStructured(&requests.GetPageTextStructured{Page: s.page(s.index), Mode: requests.GetPageTextStructuredModeChars, CollectFontInformation: withFonts})
 	if err != nil {
 		return nil, err
 	}
-	letters := make([]letter, len(text.Chars))
+	letters := make([]Letter, len(text.Chars))
 	for i, char := range text.Chars {
 		at := char.PointPosition
-		letters[i] = letter{text: char.Text, box: s.place.box(at.Left, at.Bottom, at.Right, at.Top)}
+		letters[i] = Letter{Text: lineEnds.Replace(char.Text), Box: s.place.box(at.Left, at.Bottom, at.Right, at.Top)}
+		if char.FontInformation != nil {
+			letters[i].Font = char.FontInformation.Name
+		}
+	}
+	return letters, nil
+}
+
+// judgeLetters says of each of them whether it shows.
+func (s sheet) judgeLetters(ctx context.Context) ([]letter, error) {
+	all, err := s.letters(false)
+	if err != nil || len(all) == 0 {
+		return nil, err
+	}
+	bare, err := s.without(s.all(enums.FPDF_PAGEOBJ_TEXT)...)
+	if err != nil {
+		return nil, err
+	}
+	letters := make([]letter, len(all))
+	for i, l := range all {
+		letters[i] = letter{text: l.Text, box: l.Box}
 		letters[i].shows = letters[i].showsIn(s.whole, bare)
 	}
 	return letters, s.judgeCrowded(ctx, letters)

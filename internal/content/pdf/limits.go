@@ -16,6 +16,10 @@ const (
 	pageQuality           = 88
 	// scanSize is the longer side of a page whose words are to be recognised: 300 dots to the inch of A4.
 	scanSize = 3500
+	// A print has printDots to the inch, unless its longer side would then be under minPrint or over MaxPrint pixels.
+	printDots, minPrint = 200, 2300
+	// MaxPrint bounds that side.
+	MaxPrint = 4200
 	// A letter shows if it is minLetter pixels long, and changes the page's shades by minContrast. Shades up to nearBlack count as one.
 	minLetter, minContrast, nearBlack = 4, 32, 64
 	// minIntricate is the points of a path that may be a letter or handwriting. A box with round corners has fewer.

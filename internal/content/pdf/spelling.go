@@ -1,11 +1,12 @@
 package pdf
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"harborline/internal/base/lazyre"
 )
 
 // A PDF stores shapes in the order in which they are drawn. Nothing shows whether the letters that it gives for them are in the order of writing.
@@ -17,12 +18,12 @@ var (
 		unicode.Tamil, unicode.Telugu, unicode.Kannada, unicode.Malayalam, unicode.Sinhala, unicode.Thai, unicode.Lao, unicode.Tibetan, unicode.Myanmar, unicode.Khmer,
 	}
 	// unmapped matches what comes of a font that does not say what its shapes mean. One private sign alone is a bullet.
-	unmapped    = regexp.MustCompile(`[\x00-\x08\x0e-\x1f\x{fffd}]|\p{Co}[\p{Co}\pL]|\pL\p{Co}`)
-	rightToLeft = regexp.MustCompile(`[\p{Arabic}\p{Hebrew}][\p{Arabic}\p{Hebrew}\pM\x{640} ]*`)
+	unmapped    = lazyre.New(`[\x00-\x08\x0e-\x1f\x{fffd}]|\p{Co}[\p{Co}\pL]|\pL\p{Co}`)
+	rightToLeft = lazyre.New(`[\p{Arabic}\p{Hebrew}][\p{Arabic}\p{Hebrew}\pM\x{640} ]*`)
 	// lamAlef mends the two letters that Arabic draws as one shape.
-	lamAlef = regexp.MustCompile(`(\p{Arabic})([اأإآ])ل`)
+	lamAlef = lazyre.New(`(\p{Arabic})([اأإآ])ل`)
 	// cluster matches a letter with its signs.
-	cluster = regexp.MustCompile(`\PM\pM*`)
+	cluster = lazyre.New(`\PM\pM*`)
 )
 
 // MayBeMisspelt reports whether a page's text may have other letters than the page shows.

@@ -51,7 +51,7 @@ func TestAFaxIsDrawnInTheSandbox(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pages, err := DrawTIFF(t.Context(), bytes.NewReader(file), 0)
+	pages, err := Draw(t.Context(), bytes.NewReader(file), 0)
 	if err != nil || len(pages.JPEGs) != 1 {
 		t.Fatalf("%+v, %v", pages, err)
 	}

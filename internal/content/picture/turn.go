@@ -6,11 +6,8 @@ import (
 	"encoding/binary"
 	"image"
 	"image/draw"
-	_ "image/gif" // for image.Decode
 	"image/png"
 	"io"
-
-	_ "golang.org/x/image/webp" // for image.Decode
 
 	"harborline/internal/base/sandbox"
 )
@@ -43,16 +40,4 @@ func turn(input []byte, out io.Writer) error {
 		page = next
 	}
 	return (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode(out, page)
-}
-
-// decodePage returns nil for one that is damaged, or of an unknown kind.
-func decodePage(file []byte, index int) image.Image {
-	if IsTIFF(file) {
-		if starts := pagesOf(file); index < len(starts) {
-			return pageAt(file, starts[index])
-		}
-	} else if page, _, err := image.Decode(bytes.NewReader(file)); err == nil {
-		return page
-	}
-	return nil
 }

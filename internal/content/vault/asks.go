@@ -19,6 +19,8 @@ type NewAsk struct {
 	document.Ask
 	// Known are versions with its words, of which [Vault.AllMayOpen] was true. The write fails if that is no longer so.
 	Known []item.ID
+	// Unshown is set if there are none. The version is then kept from all who were let in without history.
+	Unshown bool
 	// Size is that of the text which its spans are in.
 	Size int64
 }
@@ -78,6 +80,9 @@ func (e *edit) carryAsks(w Write) error {
 	if e.meta.Asks, e.ask = fitAsks(asks), w.Ask; e.ask == nil && e.base != nil {
 		e.ask, _ = e.ctx.Value(askKey{Doc{e.s.Scope, e.base.item.Resource}}).(*NewAsk)
 	}
+	if e.ask != nil && e.ask.Holds && e.ask.Unshown {
+		e.duplicated = append(e.duplicated, nil)
+	}
 	return nil
 }
 
@@ -116,7 +121,7 @@ func (e *edit) openParents() (parents []*version, _ error) {
 
 // replaced returns the last version of the document that a new one replaces, if there is one.
 func (e *edit) replaced() ([]*version, error) {
-	named := forerunnerIn(e.nonce)
+	named := item.Replaced(e.nonce)
 	if named == nil {
 		return nil, nil
 	}

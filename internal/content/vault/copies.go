@@ -8,11 +8,11 @@ import (
 	"io"
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
+	"harborline/internal/base/lazyre"
 	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
 )
@@ -20,7 +20,7 @@ import (
 // A conflict copy has no content and no key of its own: it shows the version that lost. So it is listed
 // only where, and for as long as, that version can be read and counts. An edit makes it a document like any other.
 
-var conflictMark = regexp.MustCompile(` \(conflict [0-9a-f]{8}\)`)
+var conflictMark = lazyre.New(` \(conflict [0-9a-f]{8}\)`)
 
 // IsConflictName reports whether a path is one that [ConflictName] gives.
 func IsConflictName(name string) bool {

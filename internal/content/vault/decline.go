@@ -84,6 +84,9 @@ func declinedAmong(versions []item.ID, log []Revision) (declined []item.ID) {
 // ErrUncoversDeclined is an erasure that would make a declined edit the text before.
 var ErrUncoversDeclined = fmt.Errorf("%w: that version has no text, and only records that an edit was declined; erase the edit too, or the whole document", document.ErrInvalid)
 
+// ErrEndsDecline is an erasure after which a declined edit would count again, as any concurrent one does.
+var ErrEndsDecline = fmt.Errorf("%w: that version is the only record that an edit was declined; save a new version first, or erase the declined edit", document.ErrInvalid)
+
 // keepDeclined repeats each doomed decline on which a version builds that stays. That one is about to
 // get the decline's parents for its own, and would pass for having gone on with them all.
 func (x *eraser) keepDeclined(ctx context.Context, doomed map[item.ID]bool) error {
@@ -107,6 +110,8 @@ func (x *eraser) keepDeclined(ctx context.Context, doomed map[item.ID]bool) erro
 			again = append(again, declined...)
 		case r.Deleted && len(r.Parents) == 1 && len(declined) == 1:
 			return ErrUncoversDeclined
+		case !r.Deleted && slices.ContainsFunc(declined, func(id item.ID) bool { return !x.s.v.node.Reader.OnlyBuiltOn(x.s.Space, id) }):
+			return ErrEndsDecline
 		}
 	}
 	if shown, err := x.s.view(x.resource); err == nil && !doomed[shown.item.ID] {

@@ -11,7 +11,7 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// A duplicate of a story has no parent to carry an ask from. So it asks for itself, and that outlasts whatever becomes of the story.
+// A duplicate of a story, or a passage that is pasted from one, has no parent to carry an ask from. So it asks for itself, and that outlasts whatever becomes of the story.
 
 // Asked returns the live documents of a scope that carry an ask about words. It reads none of them.
 func (v *Vault) Asked(in Scope) (asked []item.ResourceID) {
@@ -28,11 +28,17 @@ func (e *edit) askIfDuplicate(content io.Reader) (io.Reader, error) {
 	if len(asked) == 0 || e.ask != nil || v.config.Duplicated == nil {
 		return content, nil
 	}
-	var over Entry
+	var over []Entry
 	var own []item.ResourceID
 	if e.base != nil {
-		over = e.base.entry()
-		own = append(v.CopiesOf(Doc{e.s.Scope, over.Resource}), over.Resource)
+		parents, err := e.openParents()
+		if err != nil {
+			return nil, err
+		}
+		for _, parent := range parents {
+			over = append(over, parent.entry())
+		}
+		own = append(v.CopiesOf(Doc{e.s.Scope, e.base.item.Resource}), e.base.item.Resource)
 	}
 	var stories []Entry
 	for _, resource := range asked {

@@ -64,11 +64,12 @@ func (v *Vault) Handle(e replicate.Event) {
 		if s, err := v.scope(id); err == nil {
 			s.touch(e.Resource)
 			s.lookForGaps(e.Resource)
+			s.resume()
 			v.config.Observe(Event{Kind: Changed, Scope: id, Resource: e.Resource})
 		}
 	case replicate.ItemsErased, replicate.SalvageWanted:
 		v.interims.Purge()
-		if v.itemsErased(id, e.Resource) && e.Kind == replicate.ItemsErased {
+		if v.itemsErased(id, e.Resource) && (e.Kind == replicate.ItemsErased || v.isEmptied(id, e.Resource)) {
 			if s, err := v.scope(id); err == nil {
 				s.lookForGaps(e.Resource)
 				s.resume()

@@ -54,12 +54,24 @@ func (v *Vault) forewarnOfBacklog(space authority.SpaceID) error {
 		}
 		t := newStocktake(s, s.latestHorizons())
 		var marks []seal.Listing
-		unread := v.watching(Nowhere, func() { marks = append(t.unmarkedEnds(unsaved), t.unmarkedEdits(unsaved)...) })
+		unread := v.watching(Nowhere, func() {
+			s.recallReferences(unsaved)
+			marks = append(t.unmarkedEnds(unsaved), t.unmarkedEdits(unsaved)...)
+		})
 		if err := cmp.Or(t.publishMarks(marks), unread); err != nil && !errors.Is(err, ErrForbidden) { // Nobody would heed its page.
 			failed = fmt.Errorf("unsent writes wait until a note that must go ahead of them can be stored: %w", err)
 		}
 	}
 	return failed
+}
+
+// recallReferences lets the Node keep a replacement behind the deletion that came before it.
+func (s *scope) recallReferences(unsaved []item.ID) {
+	for _, id := range unsaved {
+		if it, err := s.anyItem(id); err == nil && it.RefersTo() != nil { // The caller watches for a read that fails.
+			s.v.node.Writes.Recall(it)
+		}
+	}
 }
 
 func (t *stocktake) publishMarks(marks []seal.Listing) error {

@@ -105,10 +105,10 @@ func (s *scope) hasWholeInventory(horizon *authority.Record) (whole bool) {
 }
 
 // topUp lists what the readers who came after a horizon lack, such as a write that was made offline.
-// It waits until this device is current, since a document's deletion comes after the document.
+// It waits until this device is current, since a document's deletion comes after the document, and until its own offline work has been looked at.
 // If this device did not finish the inventory of a horizon that it drew, it does so now.
 func (s *scope) topUp() error {
-	if s.owesTopUp.Store(true); !s.v.node.Freshness(s.Space, s.ID).State.Current() {
+	if s.owesTopUp.Store(true); !s.v.node.Freshness(s.Space, s.ID).State.Current() || s.v.node.Writes.AwaitsAbsence(s.Space, s.ID) {
 		return nil
 	}
 	s.stocktaking.Lock()

@@ -22,10 +22,12 @@ const (
 	// keyTurns is the time over which writers give up waiting.
 	keyTurns = 500 * time.Millisecond
 	// Once the epoch is here, one waits as long again, and envelopeTakes for each reader, which allows for an uplink of 3 Mbit/s.
-	// Further epochs double that up to maxDoublings times. Nobody waits beyond longestKeyWait after the revocation.
+	// Further epochs double that up to maxDoublings times, and to longestFanOut at most.
+	// However late everything is, nobody waits beyond longestKeyWait after the revocation.
 	envelopeTakes  = 500 * time.Microsecond
 	maxDoublings   = 4
-	longestKeyWait = 5 * time.Second
+	longestFanOut  = 5 * time.Second
+	longestKeyWait = 20 * time.Second
 	// keyExpectedFor is how long a key that is missing is worth waiting for.
 	keyExpectedFor = 3 * time.Second
 )
@@ -44,6 +46,9 @@ const (
 	recentFor        = 3 * time.Second
 	// maxOpenedBytes bounds the concurrent versions that stay open. It holds about 2,000 small ones.
 	maxOpenedBytes = 16 << 20
+	// Of a document with more than fewHeads, all of them plain, only the leadingHeads stay open, which a merge would look at. maxWeighed bounds such documents.
+	fewHeads, leadingHeads = 4, 16
+	maxWeighed             = 1024
 	// maxProofs is how many public versions are remembered as checked, in about 2 MB.
 	maxProofs = 50_000
 	// maxIndexBytes bounds the path and note indexes of all scopes but the one in use and the largest. It holds about 350,000 documents.

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -99,6 +100,23 @@ func (e *edit) leaveFor(successor item.ResourceID) document.Written {
 func (v *Vault) Supersede(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID, successor item.ResourceID) (Entry, error) {
 	w := Write{Resource: resource, Parents: seen, Action: document.MovedAway}
 	return v.rewriteParents(ctx, in, w, func(e *edit) (document.Written, error) { return e.leaveFor(successor), nil })
+}
+
+// SupersedeSecond is Supersede for a document that is known to have moved elsewhere. That move stands.
+func (v *Vault) SupersedeSecond(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID, successor item.ResourceID) (Entry, error) {
+	w := Write{Resource: resource, Parents: seen, Action: document.MovedAway}
+	return v.rewriteParents(ctx, in, w, func(e *edit) (document.Written, error) {
+		e.yields = true
+		return e.leaveFor(successor), nil
+	})
+}
+
+// standsOver orders two moves of one document. No later version of either changes that, so two copies never give way to each other.
+func (ver *version) standsOver(rival *version) bool {
+	if first := ver.Marks.Has(document.Final); first != rival.Marks.Has(document.Final) {
+		return first
+	}
+	return bytes.Compare(ver.Successor[:], rival.Successor[:]) < 0
 }
 
 // ended reports whether the document is deleted or has moved away.

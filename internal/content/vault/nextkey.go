@@ -13,7 +13,8 @@ import (
 // Whoever revokes access makes the next key too. In a wide scope a writer waits for that, since a key of its own would cost
 // an envelope for every reader. It waits briefly for the epoch, and then for as long as the envelopes may take.
 // Each device waits a little more or less, so that if the maker has gone, one makes the key and the others wait for that one.
-// Every further epoch doubles the wait, so a key that is only late does not make many more. See journal/overload.md.
+// Every further epoch doubles the wait, so a key that is only late does not make many more.
+// A device that is catching up cannot tell that there is no key, so it waits for that too. See journal/overload.md.
 
 // expectKey follows new records.
 func (s *scope) expectKey(records []*authority.Record) {
@@ -38,7 +39,7 @@ func (s *scope) keyIsComing() bool {
 		return false
 	}
 	epochs, latest := s.awaitedEpochs()
-	readers := s.countReaders(int(longestKeyWait / envelopeTakes))
+	readers := s.countReaders(int(longestFanOut / envelopeTakes))
 	if readers <= maxPromptReaders || s.cleanTip(nil, false) != nil {
 		return false
 	}
@@ -48,9 +49,9 @@ func (s *scope) keyIsComing() bool {
 		if s.v.node.HurryKeys(s.Space, s.ID) < nextKeyPatience+slack { // A colleague may be sealing it.
 			return true
 		}
-		since, wait = latest, (wait+time.Duration(readers)*envelopeTakes)<<min(epochs-1, maxDoublings)
+		since, wait = latest, min((wait+time.Duration(readers)*envelopeTakes)<<min(epochs-1, maxDoublings), longestFanOut)
 	}
-	return now.Sub(since) < wait+s.v.turnToMakeKey()+slack
+	return now.Sub(since) < wait+s.v.turnToMakeKey()+slack || s.v.node.Freshness(s.Space, s.ID).State.InProgress()
 }
 
 // turnToMakeKey is this device's share of keyTurns. Few have an early turn and most a late one, so however many are waiting, the first is nearly alone.

@@ -50,7 +50,7 @@ type pathIndex struct {
 	// relisted are those whose name may have changed as another came to their path or left it, likewise.
 	relisted []item.ResourceID
 	// replacements has the documents that were put in place of others.
-	replacements map[forerunner]map[item.ResourceID]bool
+	replacements map[item.Reference]map[item.ResourceID]bool
 	// asked are the live documents that carry an ask about words.
 	asked map[item.ResourceID]bool
 	bytes atomic.Int64
@@ -70,12 +70,12 @@ type slot struct {
 	author        identity.DeviceID
 	marks         document.Marks
 	isCopy, asks  bool
-	replaces      *forerunner
+	replaces      *item.Reference
 }
 
 func newSlot(ver *version, live bool) *slot {
 	stored := ver.Time.Round(0).Local() // this device's own write still has the writer's zone
-	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author, ver.Marks, ver.isCopy(), slices.ContainsFunc(ver.Asks, holds), forerunnerIn(ver.item.Nonce)}
+	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author, ver.Marks, ver.isCopy(), slices.ContainsFunc(ver.Asks, holds), item.Replaced(ver.item.Nonce)}
 }
 
 // slotOverhead estimates a slot and its places in the maps, in bytes.
@@ -182,7 +182,7 @@ func (s *scope) updatePaths(stale map[item.ResourceID]change) {
 		docs = s.v.node.Latest.Documents(s.Space, s.ID)
 		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
 		x.locked, x.unread = map[item.ResourceID]struct{}{}, map[item.ResourceID]error{}
-		x.unshown, x.replacements = map[item.ResourceID]struct{}{}, map[forerunner]map[item.ResourceID]bool{}
+		x.unshown, x.replacements = map[item.ResourceID]struct{}{}, map[item.Reference]map[item.ResourceID]bool{}
 		x.asked = map[item.ResourceID]bool{}
 	}
 	for resource := range x.unread {

@@ -19,6 +19,8 @@ type recent struct {
 	// headsOf lists the entries of heads by their document, and looks counts the calls of keepHeads.
 	headsOf map[item.ResourceID][]*recentEntry
 	looks   uint64
+	// weighed has the weights of many heads, by their document. A weight says nothing of a text, so it may outlast an erasure.
+	weighed *simplelru.LRU[item.ResourceID, map[item.ID]weight]
 }
 
 type recentEntry struct {
@@ -72,6 +74,7 @@ func (r *recent) lock() {
 		r.live.init(maxRecentBytes, func(*recentEntry) {})
 		r.heads.init(maxOpenedBytes, r.unlistHead)
 		r.headsOf = map[item.ResourceID][]*recentEntry{}
+		r.weighed, _ = simplelru.NewLRU[item.ResourceID, map[item.ID]weight](maxWeighed, nil) // Only a size below 1 fails.
 	}
 }
 
@@ -142,8 +145,13 @@ func (r *recent) opened(id item.ID, open func() (*version, error)) (ver *version
 func (r *recent) keepHeads(heads []*version) {
 	r.lock()
 	defer r.mu.Unlock()
-	resource := heads[0].item.Resource
 	r.looks++
+	r.keepInLook(heads)
+}
+
+// keepInLook keeps some heads of one document open, and closes its others that the latest look has not seen.
+func (r *recent) keepInLook(heads []*version) {
+	resource := heads[0].item.Resource
 	for _, ver := range heads {
 		if e, kept := r.heads.Peek(ver.item.ID); kept {
 			e.look = r.looks

@@ -3,7 +3,6 @@ package vault
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"maps"
 	"slices"
 
@@ -14,36 +13,15 @@ import (
 // A device that deletes a document and puts another at its path has, to its user, edited it. The replacement shares no
 // history, guests or comments with it, but its nonce names it. Unlike a manifest, that outlasts any rename or erasure.
 
-// forerunner is the start of a replaced document's ID.
-type forerunner [12]byte
-
-// replacesMark and a forerunner begin a replacement's nonce. The other half is random.
-const replacesMark = "over"
-
 // sparedTopic, with the ID of an erased document and of its replacement, says that the eraser knew of that.
 const sparedTopic = "erased-before/"
 
 // replacing returns the nonce for a document at the path of a deleted one, or zero if it does not count as a replacement.
 func (s *scope) replacing(old view) (nonce [32]byte) {
 	if old.version != nil && !s.public && old.rank() == final && old.item.Author == s.v.me {
-		return SeedReplacing(old.doc.Resource)
+		return item.ReplacementNonce(old.doc.Resource)
 	}
 	return nonce
-}
-
-// SeedReplacing returns a [Write.Seed] for a document that takes the place of one which this device deletes.
-func SeedReplacing(old item.ResourceID) (seed [32]byte) {
-	rand.Read(seed[:])
-	copy(seed[:], append([]byte(replacesMark), old[:len(forerunner{})]...))
-	return seed
-}
-
-// forerunnerIn returns nil unless a nonce is a replacement's.
-func forerunnerIn(nonce [32]byte) *forerunner {
-	if rest, is := bytes.CutPrefix(nonce[:], []byte(replacesMark)); is {
-		return new(forerunner(rest))
-	}
-	return nil
 }
 
 func (x *pathIndex) noteReplacement(sl *slot) {
@@ -55,18 +33,35 @@ func (x *pathIndex) noteReplacement(sl *slot) {
 	x.replacements[*sl.replaces][sl.resource] = true
 }
 
+// takeStaleReplacements is takeStale for the documents that may be replacements. One that is listed as none never becomes one.
+func (x *pathIndex) takeStaleReplacements() (stale map[item.ResourceID]change) {
+	if x.slots == nil {
+		return x.takeStale()
+	}
+	x.staleMu.Lock()
+	defer x.staleMu.Unlock()
+	stale = map[item.ResourceID]change{}
+	for resource, c := range x.stale {
+		if sl := x.slots[resource]; sl == nil || sl.replaces != nil {
+			stale[resource] = c
+			delete(x.stale, resource)
+		}
+	}
+	return stale
+}
+
 // Replacements returns the documents that have replaced one, directly or in turn, even those that have ended since.
 func (v *Vault) Replacements(of Doc) (all []item.ResourceID) {
 	s, err := v.scope(of.Scope)
 	if err != nil || s.public {
 		return nil
 	}
-	s.withPaths(func(x *pathIndex) {
+	s.withSomePaths((*pathIndex).takeStaleReplacements, func(x *pathIndex) {
 		for todo := []item.ResourceID{of.Resource}; len(todo) > 0; todo = todo[1:] {
 			if sl := x.slots[todo[0]]; sl != nil && sl.resource != of.Resource {
 				all = append(all, sl.resource)
 			}
-			todo = slices.AppendSeq(todo, maps.Keys(x.replacements[forerunner(todo[0][:])]))
+			todo = slices.AppendSeq(todo, maps.Keys(x.replacements[todo[0].Reference()]))
 		}
 	})
 	return all
@@ -78,7 +73,7 @@ func (v *Vault) Forerunners(of Doc) (earlier []item.ResourceID) {
 	if err != nil || s.public {
 		return nil
 	} else if doc, _ := v.node.Latest.Document(s.Space, of.Resource); len(doc.Heads) > 0 {
-		if it, err := s.anyItem(doc.Heads[0]); err == nil && forerunnerIn(it.Nonce) == nil { // This spares building the index.
+		if it, err := s.anyItem(doc.Heads[0]); err == nil && item.Replaced(it.Nonce) == nil { // This spares building the index.
 			return nil
 		}
 	}
@@ -93,7 +88,7 @@ func (v *Vault) Forerunners(of Doc) (earlier []item.ResourceID) {
 func (x *pathIndex) forerunnerOf(sl *slot) *slot {
 	if sl != nil && sl.replaces != nil {
 		for resource, old := range x.slots {
-			if forerunner(resource[:]) == *sl.replaces {
+			if resource.Reference() == *sl.replaces {
 				return old
 			}
 		}

@@ -131,6 +131,53 @@ func (v *Vault) Successor(moved Entry) (Entry, bool) {
 
 // MovedTo finds the document that a move made. A move names no scope, since its readers may not know of that.
 func (v *Vault) MovedTo(moved Entry) (Doc, bool) {
+	to, counts := v.madeBy(moved)
+	return to, counts || to != Doc{} && v.GaveWay(Doc{moved.Scope, moved.Resource}, to)
+}
+
+// GaveWay reports whether two documents were made by rival moves of a third. The first may have been moved on since.
+func (v *Vault) GaveWay(lost, stands Doc) bool {
+	return slices.ContainsFunc([]Doc{stands, lost}, func(copied Doc) bool {
+		original, found := v.originalOf(copied)
+		reached := []Doc{original}
+		for i := 0; found && i < min(len(reached), maxMovesFollowed); i++ {
+			if reached[i] == lost { // Its own word proves nothing.
+				continue
+			}
+			doc, _ := v.node.Reader.Document(reached[i].Scope.Space, reached[i].Resource)
+			for _, head := range doc.Heads {
+				if end, err := v.Stat(reached[i].Scope, doc.Resource, head); err == nil && end.Action == document.MovedAway {
+					if next, counts := v.madeBy(end); counts && !slices.Contains(reached, next) {
+						reached = append(reached, next)
+					}
+				}
+			}
+		}
+		return slices.Contains(reached[1:], lost) && slices.Contains(reached[1:], stands)
+	})
+}
+
+// originalOf finds the document that another says it was moved from.
+func (v *Vault) originalOf(copied Doc) (Doc, bool) {
+	history := v.node.Reader.History(copied.Scope.Space, copied.Resource)
+	if len(history) == 0 {
+		return Doc{}, false
+	}
+	first, err := v.Stat(copied.Scope, copied.Resource, history[0].ID)
+	if err != nil {
+		return Doc{}, false
+	}
+	origin, err := v.Origin(first)
+	for _, space := range v.node.Spaces() {
+		if doc, held := v.node.Reader.Document(space, origin); held && err == nil {
+			return Doc{Scope{space, doc.Scope}, origin}, true
+		}
+	}
+	return Doc{}, false
+}
+
+// madeBy returns the document that a move names, and whether that move can have made it.
+func (v *Vault) madeBy(moved Entry) (Doc, bool) {
 	for _, space := range v.node.Spaces() {
 		doc, _ := v.node.Reader.Document(space, moved.Successor)
 		if there := v.node.Reader.History(space, moved.Successor); len(there) > 0 {

@@ -45,7 +45,9 @@ func (s *scope) awaitsDecision(shown view, given func(item.ID) bool) bool {
 		return false
 	case slices.ContainsFunc(shown.Asks, holds) && !given(shown.item.ID) && s.isUndecided(shown.version):
 		return true
-	case forerunnerIn(shown.item.Nonce) != nil && !slices.ContainsFunc(shown.edited, given) && len(s.rivals(shown.doc)) == 0:
+	case shown.doc.SetAside > 1 && !slices.ContainsFunc(shown.edited, given) && s.isUndecided(shown.version): // A cut may rest on late work.
+		return true
+	case item.Replaced(shown.item.Nonce) != nil && !slices.ContainsFunc(shown.edited, given) && len(s.rivals(shown.doc)) == 0:
 		return s.isUndecided(shown.version) // It may undo a cut in the document that it replaces.
 	}
 	rivals := without(s.rivals(shown.doc), []item.ID{shown.item.ID})

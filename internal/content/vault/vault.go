@@ -72,7 +72,7 @@ type Config struct {
 	Undecided func(Entry) bool
 	// Duplicated, if set, returns what a file asks for having passages that some stories are asked about, and the merges that asked.
 	// over is the version that it is written on, or else zero.
-	Duplicated func(file []byte, over Entry, stories []Entry) (*NewAsk, []item.ID, error)
+	Duplicated func(file []byte, parents, stories []Entry) (*NewAsk, []item.ID, error)
 	// Harm, if set, compares a head with another. It is called with locks held, so it may read versions only by their IDs.
 	Harm func(of Doc, head, other item.ID) (Harm, error)
 	// Foresee, if set, returns the text that a join of some heads will have, and those that will lose. It is nil if a head stays whole.
@@ -90,6 +90,9 @@ type Config struct {
 
 // Vault is one device's documents and keys.
 type Vault struct {
+	// Reviewing is held for work of several writes on the edits that a document's move left behind.
+	Reviewing await.Locks[Doc]
+
 	config   Config
 	node     *replicate.Node
 	me       identity.DeviceID

@@ -92,7 +92,12 @@ func (ver *version) entry() Entry {
 
 // version opens a version. A zero resource accepts any.
 func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) {
-	ver, it, err := s.findVersion(id)
+	return s.heldVersion(resource, id, false)
+}
+
+// heldVersion is version. With held, the node has just said that it holds it, and is not asked again.
+func (s *scope) heldVersion(resource item.ResourceID, id item.ID, held bool) (*version, error) {
+	ver, it, err := s.findVersion(id, held)
 	if err != nil {
 		return nil, err
 	}
@@ -108,8 +113,8 @@ func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) 
 }
 
 // findVersion returns a version's item, and the version itself if it is still open.
-func (s *scope) findVersion(id item.ID) (*version, *item.Item, error) {
-	if ver := s.v.recent.head(id); ver != nil && ver.item.Scope == s.ID && s.v.node.Reader.Holds(s.Space, id) {
+func (s *scope) findVersion(id item.ID, held bool) (*version, *item.Item, error) {
+	if ver := s.v.recent.head(id); ver != nil && ver.item.Scope == s.ID && (held || s.v.node.Reader.Holds(s.Space, id)) {
 		return ver, ver.item, nil
 	}
 	it, err := s.item(item.Version, id)
@@ -137,6 +142,8 @@ type view struct {
 	setAside bool
 	// forPath means that only its path is wanted, so that heads with one path are not compared by their words.
 	forPath bool
+	// plain means that it has many heads, and that all are plain edits (plain.go).
+	plain bool
 	// locked means that a newer version waits for its key.
 	locked bool
 	// edited are the heads that are not deletions.
@@ -174,6 +181,8 @@ func (ver *version) movedAway() bool { return ver.Action == document.MovedAway }
 func (s *scope) prefers(ver, to *version) bool {
 	if s.public {
 		return document.Publication{Manifest: ver.Manifest, Serial: ver.serial}.Prevails(document.Publication{Manifest: to.Manifest, Serial: to.serial})
+	} else if ver.movedAway() && to.movedAway() {
+		return ver.standsOver(to)
 	}
 	return ver.rank() > to.rank()
 }
@@ -197,11 +206,15 @@ func (s *scope) showOwn(doc replicate.Document) (view, error) { return s.choose(
 
 // choose is showOwn, with [view.forPath].
 func (s *scope) choose(doc replicate.Document, forPath bool) (view, error) {
+	if shown, plain := s.showPlain(doc, forPath); plain {
+		return shown, nil
+	}
 	shown := view{doc: doc, setAside: len(doc.Heads) == 0, forPath: forPath}
 	failure := ErrNotFound
 	var hidden withheldHeads
+	var held bool // It is set while the heads are tried, if all are here.
 	try := func(id item.ID) *version {
-		ver, err := s.version(doc.Resource, id)
+		ver, err := s.heldVersion(doc.Resource, id, held)
 		if err == nil {
 			return ver
 		}
@@ -220,7 +233,8 @@ func (s *scope) choose(doc replicate.Document, forPath bool) (view, error) {
 		}
 		return nil
 	}
-	open := make([]*version, 0, 1)
+	open := make([]*version, 0, len(doc.Heads))
+	held = len(doc.Heads) > 1 && s.v.node.Reader.Holds(s.Space, doc.Heads...)
 	for _, head := range doc.Heads { // Any of them may be a deletion, a move or a withdrawal.
 		ver := try(head)
 		if errors.Is(failure, errMargin) {
@@ -232,7 +246,7 @@ func (s *scope) choose(doc replicate.Document, forPath bool) (view, error) {
 			shown.edited = append(shown.edited, head)
 		}
 	}
-	if len(open) > 1 {
+	if held = false; len(open) > 1 {
 		s.v.recent.keepHeads(open)
 	}
 	if doc.Previewed && slices.ContainsFunc(open, func(ver *version) bool {

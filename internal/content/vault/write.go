@@ -128,6 +128,8 @@ type edit struct {
 	unlisted bool
 	// outdated is set if the current version is not among the parents, and unbased for a version that is [document.Unbased].
 	outdated, unbased bool
+	// afterMove is set for an editor's save of a document that has moved away.
+	afterMove bool
 	// ownChunks is set if the caller cut the content, and yields for a deletion that is not [document.Final].
 	ownChunks, yields bool
 	// others are the heads that the write leaves concurrent.
@@ -211,6 +213,9 @@ func (e *edit) write(w Write, fill func(*edit) (document.Written, error)) (Entry
 	if err := e.stillHere(w); err != nil {
 		return Entry{}, err
 	}
+	if e.afterMove {
+		defer e.s.v.node.Writes.Withhold(e.s.Space, w.Resource)()
+	}
 	if err := e.describe(w); err != nil {
 		return Entry{}, err
 	}
@@ -283,7 +288,7 @@ func (e *edit) locate(w *Write) (err error) {
 	for i, head := range shown.doc.Heads {
 		switch {
 		case head == shown.item.ID:
-		case i < maxVersionsTried && e.s.addsNothing(head, shown.version):
+		case i < maxVersionsTried && !shown.plain && e.s.addsNothing(head, shown.version):
 			e.parents = append(e.parents, head)
 		default:
 			e.others = append(e.others, head)
@@ -312,6 +317,7 @@ func (s *scope) addsNothing(head item.ID, shown *version) bool {
 
 // stillHere refuses to write where a document was before it moved away. An editor that was open by then goes on
 // from its own versions, since its text is nowhere else, and so does a guest. Those are left behind, like any edit that crossed the move.
+// The editor's save is not sent until this device has tried to make it again at the new place.
 func (e *edit) stillHere(w Write) error {
 	isMove := func(parent item.ID) bool {
 		ver, err := e.s.version(w.Resource, parent)
@@ -321,11 +327,11 @@ func (e *edit) stillHere(w Write) error {
 		return nil
 	}
 	goesOn := (len(w.Edits) > 0 || w.Action == document.Mirrored) && len(w.Parents) > 0 && !slices.ContainsFunc(w.Parents, isMove)
-	if goesOn && w.Action != document.Mirrored && !e.base.Marks.Has(document.Apart) { // People who type together cross all the time.
+	shown, err := e.s.view(e.base.item.Resource)
+	listed, typed := err == nil && !shown.setAside, goesOn && w.Action != document.Mirrored
+	if e.afterMove = typed && listed && shown.movedAway(); typed && !e.base.Marks.Has(document.Apart) { // People who type together cross all the time.
 		return nil
 	}
-	shown, err := e.s.view(e.base.item.Resource)
-	listed := err == nil && !shown.setAside
 	e.unlisted, e.outdated = err == nil && shown.setAside && !goesOn, listed && !slices.Contains(e.parents, shown.item.ID)
 	e.unbased = e.outdated && e.base.Marks.Has(document.Unbased) && slices.Contains(shown.doc.Heads, e.base.item.ID)
 	if listed && shown.movedAway() && !goesOn && !w.Again {

@@ -1,16 +1,17 @@
 package wordindex
 
 import (
-	"regexp"
 	"strings"
+
+	"harborline/internal/base/lazyre"
 )
 
 var (
 	// link is a link's words, and then its address or the label of that.
-	link = regexp.MustCompile(`\[[^\[\]]*\](\([^()\n]*(\([^()\n]*\)[^()\n]*)?\)|\[[^\[\]\n]*\])`)
+	link = lazyre.New(`\[[^\[\]]*\](\([^()\n]*(\([^()\n]*\)[^()\n]*)?\)|\[[^\[\]\n]*\])`)
 	// marks can stand inside a word or a phrase. A lone star may be a multiplication, and so only parts words.
 	marks      = strings.NewReplacer("***", "", "**", "", "__", "", "~~", "", "`", "", "\n### ", "\n", "\n## ", "\n", "\n# ", "\n", "\n> ", "\n")
-	starInWord = regexp.MustCompile(`\*(\pL+)\*`)
+	starInWord = lazyre.New(`\*(\pL+)\*`)
 )
 
 // WithoutMarkdown returns a text as it reads, with the addresses of its links at the end.

@@ -1,9 +1,10 @@
 package wordindex
 
 import (
-	"regexp"
 	"slices"
 	"unicode/utf8"
+
+	"harborline/internal/base/lazyre"
 )
 
 // Span is a stretch of a snippet.
@@ -12,7 +13,7 @@ type Span struct {
 	Match bool
 }
 
-var blanks = regexp.MustCompile(`[\s\p{Z}]+`)
+var blanks = lazyre.New(`[\s\p{Z}]+`)
 
 // Snippet returns, on one line, the text around the first match, or else its start.
 func Snippet(text string, terms []Term) (spans []Span) {

@@ -77,6 +77,20 @@ func readings(text string) []string {
 	return []string{text}
 }
 
+// Word is a run of letters and digits without case or accents, and where it stands in its text, in bytes.
+type Word struct {
+	Folded     string
+	Start, End int
+}
+
+// Words returns those of a text, as a search reads them.
+func Words(text string) (all []Word) {
+	for word, at := range words(text) {
+		all = append(all, Word{string(word), at.start, at.end})
+	}
+	return all
+}
+
 // words yields a text's runs of letters and digits, without case or accents. Each is valid until the next.
 func words(text string) iter.Seq2[[]byte, place] {
 	return func(yield func([]byte, place) bool) {

@@ -96,7 +96,7 @@ func (m *Mesh) serveBridged(ctx context.Context, carrier *wire.Conn) {
 	if carrier.Spliced() || carrier.SetDeadline(time.Time{}) != nil { // or one connection could hold any number of others
 		return
 	}
-	if c, err := m.config.Endpoint.AcceptThrough(ctx, carrier, wire.Sync, wire.Mesh); err == nil {
+	if c, err := m.config.Endpoint.AcceptThrough(ctx, carrier, wire.Sync, wire.Mesh, wire.Release); err == nil {
 		defer c.Close()
 		m.accept(ctx, c)
 	}

@@ -30,6 +30,8 @@ type gossiper struct {
 	mu      sync.Mutex
 	own     advert
 	refuted time.Time
+	// forAnyoneSince is when the advert began to say that.
+	forAnyoneSince time.Time
 }
 
 func newGossiper(m *Mesh, address string) *gossiper {
@@ -52,10 +54,14 @@ func (m *Mesh) MoveTo(address string) {
 
 // advertise signs a new advert if the policy or the address has changed, or if this run has signed none.
 func (g *gossiper) advertise() {
-	policy := g.mesh.policy()
+	policy, mint := g.mesh.policy(), g.mesh.minter.key()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.own.Hosting, g.own.Full, g.own.Provider = policy.Hosting, policy.full(), policy.Provider
+	if policy.ForAnyone && !g.own.About.ForAnyone {
+		g.forAnyoneSince = time.Now()
+	}
+	g.own.About = g.own.About.following(policy, mint)
 	if listed := g.mesh.directory.view().find(g.own.Key); listed == nil || listed.Advert != g.own {
 		g.sign(g.own.Serial)
 	}
@@ -218,9 +224,10 @@ func (g *gossiper) exchange(ctx context.Context, peer Seed) error {
 	return err
 }
 
-func (g *gossiper) compareSignatures(ctx context.Context, call caller, r *reply) {
+func (g *gossiper) compareSignatures(ctx context.Context, peer identity.DeviceID, call caller, r *reply) {
 	g.mesh.expulsions.compare(ctx, call, r.Expulsions)
 	g.mesh.writeOffs.compare(ctx, call, r.WriteOffs)
+	g.mesh.members.gossip(ctx, peer, call, r.MemberList)
 }
 
 func (g *gossiper) compare(ctx context.Context, peer Seed) error {
@@ -230,7 +237,7 @@ func (g *gossiper) compare(ctx context.Context, peer Seed) error {
 		if err != nil {
 			return err
 		}
-		if g.compareSignatures(ctx, call, r); r.Digest == directory.view().digests[complete] {
+		if g.compareSignatures(ctx, peer.Key, call, r); r.Digest == directory.view().digests[complete] {
 			g.mesh.roster.turnedAway.Store(false)
 			return nil
 		}
@@ -239,7 +246,7 @@ func (g *gossiper) compare(ctx context.Context, peer Seed) error {
 	if err != nil {
 		return err
 	}
-	if g.compareSignatures(ctx, call, r); r.Buckets == 0 {
+	if g.compareSignatures(ctx, peer.Key, call, r); r.Buckets == 0 {
 		g.mesh.roster.turnedAway.Store(false)
 		return nil
 	}

@@ -11,16 +11,18 @@ const MaxNotice = 32 << 10
 
 // The directory.
 const (
-	maxListings     = 4096
-	maxPerAddress   = 4    // listings that name one host and port
-	newcomerBurst   = 1024 // unknown keys that a community peer takes at once
-	newcomersPerSec = 2    // and after that
-	maxSeeds        = 256
-	maxInquiries    = 16                 // about spaces, in one request
-	maxMembers      = 4 * maxListings    // that a community peer remembers, those that have left included
-	maxGuests       = 1024               // hosts of other networks whose addresses it keeps
-	forgetAfter     = 7 * 24 * time.Hour // a peer that stays down leaves the directory
-	minRoom         = 256 << 10          // with less free, a host says that it is full
+	maxListings        = 4096
+	maxPerAddress      = 4    // listings that name one host and port
+	newcomerBurst      = 1024 // unknown keys that a community peer takes at once
+	newcomersPerSec    = 2    // and after that
+	maxSeeds           = 256
+	maxPrefixes        = 512                // of public documents, in one request
+	prefixesPerRequest = 8                  // count as one towards requestsPerSecond
+	maxInquiries       = 16                 // about spaces, in one request
+	maxMembers         = 4 * maxListings    // that a community peer remembers, those that have left included
+	maxGuests          = 1024               // hosts of other networks whose addresses it keeps
+	forgetAfter        = 7 * 24 * time.Hour // a peer that stays down leaves the directory
+	minRoom            = 256 << 10          // with less free, a host says that it is full
 )
 
 // What one person can have kept.
@@ -113,7 +115,7 @@ const proxyPatience = 4
 
 const (
 	// maxBoxKeys is how many recipients a box has: a card's devices and the recovery key.
-	maxBoxKeys = identity.MaxCardDevices + 1
+	maxBoxKeys = identity.MaxCardDevices + identity.CardSlack + 1
 	// lookoutPings is how many pings of a device's first link go to one of its second.
 	lookoutPings = 8
 	// promptSeconds is how long community peers may take to pass on a notice that still counts as prompt.
@@ -122,4 +124,10 @@ const (
 	maxSending = 32
 	// maxHosts bounds the hosts of another network that are introduced at once.
 	maxHosts = 32
+)
+
+// The most bytes of an operator's name and contact.
+const (
+	MaxOperatorName    = 64
+	MaxOperatorContact = 96
 )

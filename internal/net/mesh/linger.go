@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
@@ -13,9 +14,9 @@ import (
 // lingerTime is long enough for a notice to be answered, and less than a community peer waits.
 const lingerTime = serverIdle / 2
 
-// lingering keeps a source's connection open after a notice, for the next one to the same person.
+// lingering keeps a connection open for a notice to the same person: after the look-up of their card, and after a source's notice.
 // Joining takes two, and through a proxy a new connection costs two round trips of seconds each.
-// Notices to different people never share one, which would show that one sender wrote both.
+// Errands about different people never share one, which would show that one sender ran both.
 type lingering struct {
 	mu   sync.Mutex
 	idle []*errand
@@ -28,16 +29,34 @@ type errand struct {
 }
 
 // keep closes a connection unless it is taken in time.
-func (l *lingering) keep(tasks *tasks, e *errand) {
+func (l *lingering) keep(tasks *tasks, e *errand, within time.Duration) {
 	l.mu.Lock()
 	l.idle = append(l.idle, e)
 	l.mu.Unlock()
-	tasks.start(func(ctx context.Context) {
-		_ = await.Sleep(ctx, lingerTime) // it is closed with the Mesh too
+	end := func() {
 		if c := l.take(func(other *errand) bool { return other == e }); c != nil {
 			c.Close()
 		}
-	})
+	}
+	if !tasks.try(func(ctx context.Context) {
+		_ = await.Sleep(ctx, within) // it is closed with the Mesh too
+		end()
+	}) {
+		end()
+	}
+}
+
+// first moves the home peers that have a connection about a person to the front of their window.
+func (l *lingering) first(window []Seed, person identity.PersonID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	dials := func(home Seed) int {
+		if slices.ContainsFunc(l.idle, func(e *errand) bool { return e.person == person && e.conn.Peer() == home.Key }) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(window[:min(len(window), homeCount)], func(a, b Seed) int { return dials(a) - dials(b) })
 }
 
 // take returns nil if no connection is wanted.

@@ -23,3 +23,21 @@ func TestASourcesNoticesShareAConnectionOnlyIfTheyGoToOnePerson(t *testing.T) {
 		l.mu.Unlock()
 	}
 }
+
+func TestANoticeUsesTheConnectionsOfItsAddresseesLookUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, homeCount, steady)
+	addressee := w.device(newDevice())
+	sender := w.device(newDevice(), func(c *Config) { c.Role, c.timing.attempt, c.timing.hedge = RoleSource, patience, patience }) // It makes no second link.
+	w.awaitHomes(addressee.person(), cardParcel, 1)
+	card := must(sender.LookupAddressee(t.Context(), addressee.person()))(t)
+	sender.record(func() { sender.dials = 0 })
+	notify(t, sender, card, "grant")
+	addressee.await("grant")
+	eventually(t, "the outbox to empty", func() bool { return sender.outbox.count(0) == 0 })
+	sender.record(func() {
+		if sender.dials > 0 {
+			t.Errorf("the notice took %d dials", sender.dials)
+		}
+	})
+}

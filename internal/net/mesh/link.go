@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/net/wire"
 )
@@ -19,8 +20,9 @@ type link struct {
 	conn    *wire.Conn
 	covered bool          // the home peer does not see this device's address
 	replies chan *reply   // closed when the connection ends
-	calling sync.Mutex    // one request at a time
+	calling await.Mutex   // one request at a time
 	outline atomic.Uint64 // the digest that the home peer last gave
+	members atomic.Uint64 // likewise, of its list of members
 	settled atomic.Bool   // the mailbox as it was at first has been handled
 	drained atomic.Bool   // all of that has reached the inbox
 	broken  atomic.Bool
@@ -40,6 +42,10 @@ type link struct {
 
 // attach connects to a home peer. The caller then reads the link or closes it.
 func (m *Mesh) attach(ctx context.Context, home Seed, have []tag, splice bool) (*link, error) {
+	return m.attachWith(ctx, home, &request{Attach: &attachment{Chain: m.config.Device.Chain().Marshal(), Have: have, Splice: splice}})
+}
+
+func (m *Mesh) attachWith(ctx context.Context, home Seed, q *request) (*link, error) {
 	if err := m.passOverShunned(ctx, home); err != nil {
 		return nil, err
 	}
@@ -47,13 +53,14 @@ func (m *Mesh) attach(ctx context.Context, home Seed, have []tag, splice bool) (
 	if err != nil {
 		return nil, err
 	}
-	r, err := m.over(c)(ctx, &request{Attach: &attachment{Chain: m.config.Device.Chain().Marshal(), Have: have, Splice: splice}})
+	r, err := m.over(c)(ctx, q)
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
 	l := &link{mesh: m, home: home, conn: c, covered: covered, replies: make(chan *reply, 1)}
 	l.outline.Store(uint64(r.Digest))
+	l.members.Store(r.MemberList)
 	l.noteHeld(r.Holds...)
 	return l, nil
 }
@@ -121,11 +128,16 @@ func (l *link) call(ctx context.Context, q *request) (*reply, error) {
 		l.close()
 		return nil, err
 	}
-	r, ok := <-l.replies
-	if !ok {
-		return nil, net.ErrClosed
+	select {
+	case r, ok := <-l.replies:
+		if !ok {
+			return nil, net.ErrClosed
+		}
+		return r, r.err()
+	case <-ctx.Done(): // A link that was made as the Mesh stopped has no reader to end the wait.
+		l.close()
+		return nil, ctx.Err()
 	}
-	return r, r.err()
 }
 
 func (l *link) ping(ctx context.Context) error {
@@ -137,6 +149,7 @@ func (l *link) ping(ctx context.Context) error {
 	r, err := l.call(ctx, &request{Ping: new(outline), Had: had})
 	if err == nil {
 		l.pinged.Store(&sent)
+		l.mesh.members.heard(l, r.MemberList)
 		l.outline.Store(uint64(r.Digest))
 	}
 	return err

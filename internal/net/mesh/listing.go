@@ -16,6 +16,7 @@ import (
 
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
+	"harborline/internal/identity/blindtoken"
 	"harborline/internal/net/wire"
 )
 
@@ -36,6 +37,34 @@ type Policy struct {
 	Room int64
 	// Provider is empty unless its operator has named one.
 	Provider Provider
+	// ForAnyone goes with HostAnyone, and has it host for those too who are not on the network's list of members.
+	ForAnyone bool
+	// Name and Contact are its operator's, and Free is the room that it has, in bytes. Each may be unknown.
+	Name, Contact string
+	Free          int64
+}
+
+// about is the part of an advert that may be empty.
+type about struct {
+	ForAnyone bool   `cbor:"1,keyasint,omitempty"`
+	Name      string `cbor:"2,keyasint,omitempty"`
+	Contact   string `cbor:"3,keyasint,omitempty"`
+	Free      int64  `cbor:"4,keyasint,omitempty"`
+	// Mint is the key of a peer that signs members' tokens.
+	Mint cbor.ByteString `cbor:"5,keyasint,omitempty"`
+}
+
+func (a about) wellFormed() bool {
+	return len(a.Name) <= MaxOperatorName && len(a.Contact) <= MaxOperatorContact && a.Free >= 0 && len(a.Mint) <= blindtoken.KeySize
+}
+
+// following returns what to publish under a policy. The room is left as it was until it is off by a fifth, since each change is gossip.
+func (a about) following(p Policy, mint blindtoken.Key) about {
+	next := about{ForAnyone: p.ForAnyone, Name: p.Name, Contact: p.Contact, Free: max(p.Free, 0), Mint: cbor.ByteString(mint)}
+	if off := next.Free - a.Free; max(off, -off) <= a.Free/5 {
+		next.Free = a.Free
+	}
+	return next
 }
 
 func (p Policy) full() bool { return p.Room >= 0 && p.Room < minRoom }
@@ -50,6 +79,9 @@ type Entry struct {
 	Full    bool
 	// Provider is the one that its operator has named, or else its address's network.
 	Provider Provider
+	// Name and Contact are what its operator says, and Free is roughly its room in bytes, or 0. A device is not told when Free changes.
+	Name, Contact string
+	Free          int64
 	// Down reports that the peer has stopped answering, and DownFor since how long. A community
 	// peer knows within half a minute. A device is told only of a peer that has stayed down for minutes.
 	Down    bool
@@ -72,20 +104,35 @@ type advert struct {
 	Full     bool
 	Bridge   string
 	Provider Provider
+	About    about
+	// later is the array of the fields that later releases have added. They are signed and passed on as they came.
+	later string
 }
+
+// maxLaterAdvert bounds those, in bytes.
+const maxLaterAdvert = 512
 
 // An advert is encoded as an array of its fields. Empty ones at the end are left out, so those that older versions signed and stored stay valid.
 func (a *advert) fields() []any {
-	return []any{&a.Key, &a.Serial, &a.Boot, &a.Address, &a.Hosting, &a.Full, &a.Bridge, &a.Provider}
+	return []any{&a.Key, &a.Serial, &a.Boot, &a.Address, &a.Hosting, &a.Full, &a.Bridge, &a.Provider, &a.About}
 }
 
 // MarshalCBOR implements [cbor.Marshaler].
 func (a advert) MarshalCBOR() ([]byte, error) {
 	fields := a.fields()
-	if a.Provider == "" {
-		if fields = fields[:len(fields)-1]; a.Bridge == "" {
-			fields = fields[:len(fields)-1]
+	if a.later != "" {
+		var later []cbor.RawMessage
+		_ = cbor.Unmarshal([]byte(a.later), &later) // It was made from such a list.
+		for _, field := range later {
+			fields = append(fields, field)
 		}
+		return codec.Marshal(fields), nil
+	}
+	for _, empty := range []bool{a.About == about{}, a.Provider == "", a.Bridge == ""} {
+		if !empty {
+			break
+		}
+		fields = fields[:len(fields)-1]
 	}
 	return codec.Marshal(fields), nil
 }
@@ -96,6 +143,11 @@ func (a *advert) UnmarshalCBOR(raw []byte) error {
 	err, fields := cbor.Unmarshal(raw, &parts), a.fields()
 	for i := range min(len(parts), len(fields)) {
 		err = cmp.Or(err, cbor.Unmarshal(parts[i], fields[i]))
+	}
+	if err == nil && len(parts) > len(fields) && !bytes.Equal(parts[len(parts)-1], codec.Marshal("")) {
+		later, err := cbor.Marshal(parts[len(fields):])
+		a.later = string(later)
+		return err
 	}
 	return err
 }
@@ -131,7 +183,7 @@ func (l *listing) downFor(now time.Time) time.Duration {
 }
 
 func (l *listing) wellFormed() bool {
-	return l.Advert.Hosting <= HostNobody && checkAddress(l.Advert.Address) == nil && (l.down() || !l.Gone) &&
+	return l.Advert.Hosting <= HostNobody && l.Advert.About.wellFormed() && len(l.Advert.later) <= maxLaterAdvert && checkAddress(l.Advert.Address) == nil && (l.down() || !l.Gone) &&
 		(l.Advert.Bridge == "" || checkAddress(l.Advert.Bridge) == nil) && providerName.MatchString(string(l.Advert.Provider))
 }
 

@@ -15,6 +15,15 @@ var ErrNotFound = errors.New("no card has been published for that person")
 // LookupCard returns a person's current card, merged from two of their home peers so that one cannot
 // hide a retirement. The peers do not learn who asked.
 func (m *Mesh) LookupCard(ctx context.Context, person identity.PersonID) (identity.Card, error) {
+	return m.lookupCard(ctx, person, false)
+}
+
+// LookupAddressee is LookupCard for a person who is about to be sent a notice, which can then use the same connections.
+func (m *Mesh) LookupAddressee(ctx context.Context, person identity.PersonID) (identity.Card, error) {
+	return m.lookupCard(ctx, person, true)
+}
+
+func (m *Mesh) lookupCard(ctx context.Context, person identity.PersonID, linger bool) (identity.Card, error) {
 	m.awaitDirectory(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -23,7 +32,7 @@ func (m *Mesh) LookupCard(ctx context.Context, person identity.PersonID) (identi
 		peers: m.directory.view().window(person),
 		width: homeCount, // so that one that is frozen costs nothing
 		try: func(ctx context.Context, home Seed) (*identity.Card, error) {
-			card, err := m.askCard(ctx, home, person)
+			card, err := m.askCard(ctx, home, person, linger)
 			if card != nil { // a second opinion is not worth a long wait
 				time.AfterFunc(m.timing.hedge, cancel)
 			}
@@ -49,8 +58,17 @@ func (m *Mesh) LookupCard(ctx context.Context, person identity.PersonID) (identi
 }
 
 // askCard returns nil if the peer has no card for the person.
-func (m *Mesh) askCard(ctx context.Context, home Seed, person identity.PersonID) (*identity.Card, error) {
-	r, _, err := m.ask(ctx, home, &request{Card: &person})
+func (m *Mesh) askCard(ctx context.Context, home Seed, person identity.PersonID, linger bool) (*identity.Card, error) {
+	c, err := m.dialAnonymous(ctx, home)
+	if err != nil {
+		return nil, err
+	}
+	r, err := m.over(c)(ctx, &request{Card: &person})
+	if linger && err == nil && ctx.Err() == nil {
+		m.outbox.lingering.keep(&m.tasks, &errand{c, person}, m.timing.attempt)
+	} else {
+		c.Close()
+	}
 	if errors.Is(err, errAbsent) {
 		return nil, nil
 	} else if err != nil {

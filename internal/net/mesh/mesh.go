@@ -25,6 +25,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/base/osfile"
 	"harborline/internal/identity"
+	"harborline/internal/identity/memberlist"
 	"harborline/internal/net/wire"
 )
 
@@ -76,8 +77,14 @@ type Config struct {
 	RosterFile  string
 	// Admit says whether a community peer would host a space of these owners. The default is yes.
 	Admit func(owners []identity.PersonID) bool
+	// Credentials, if set, returns what a device shows to the peers that it asks to host a space: its person's listing, or a voucher.
+	Credentials func(ctx context.Context, space [32]byte) (listing []byte, voucher *Voucher)
+	// NetworkHealth, if set, returns what a community peer tells a keeper about the whole network.
+	NetworkHealth func(context.Context) []byte
 	// Health, if set, returns what a community peer reports about itself to another.
 	Health func() []byte
+	// Releases, if set, is what a community peer passes on.
+	Releases Releases
 	// AnswerInquiries and PublicUnder, if set, answer [Mesh.AskForSpaces] and [Mesh.AskForPublic].
 	AnswerInquiries func(inquiries [][]byte) [][16]byte
 	PublicUnder     func(prefix [2]byte) [][16]byte
@@ -98,6 +105,13 @@ type Config struct {
 	Shunned func() []identity.DeviceID
 	// MailQuota caps the bytes of all mailboxes on a community peer. The default is 256 MiB.
 	MailQuota int64
+
+	// Exposure, if set, says what a suspended person still has in a community peer's spaces.
+	Exposure func(list memberlist.ID, person identity.PersonID, suspension uint64) Exposure
+	// EndedPlaces, if set, answers [Mesh.AskAboutPlaces].
+	EndedPlaces func(team [32]byte, places [][32]byte) (ended [][32]byte, hosted bool)
+	// OnMembers, if set, is told when the charters or the suspensions of the list of members may have changed. It must not wait.
+	OnMembers func()
 
 	// OnSync serves an inbound sync connection, direct or spliced, which is closed when it returns.
 	OnSync func(*wire.Conn)
@@ -159,6 +173,7 @@ type Mesh struct {
 	refresher     refresher
 	uncarried     atomic.Pointer[uncarried] // the latest
 
+	members  *members
 	profile  *profile
 	resident *resident
 	inbox    *inbox
@@ -173,10 +188,13 @@ type Mesh struct {
 	writeOffs  *writeOffs
 	guests     *guests
 	gossiper   *gossiper
+	minter     *minter
+	vouched    *vouched
 	callbacks  *callbacks
 	office     *postOffice
 	relay      *relay
 	pool       *pool
+	handouts   handouts
 }
 
 // Open reads the peer's saved state. Nothing happens in the background until Run.
@@ -201,7 +219,7 @@ func Open(config Config) (_ *Mesh, err error) {
 	m.savedView = m.directory.view()
 	m.noteListed(m.savedView)
 	m.saveDirectory = m.saving(m.writeDirectory)
-	m.profile, m.outcasts = openProfile(m), openOutcasts(m)
+	m.profile, m.outcasts, m.members = openProfile(m), openOutcasts(m), openMembers(m)
 	m.resident = &resident{mesh: m, wake: await.NewBell(), ready: make(chan struct{}), searching: rate.NewLimiter(rate.Every(m.timing.retry/2), homeCount)}
 	m.inbox = &inbox{mesh: m}
 	m.inbox.work = job{tasks: &m.tasks, work: m.inbox.drain}
@@ -210,6 +228,7 @@ func Open(config Config) (_ *Mesh, err error) {
 	}
 	m.seeds.added = m.resident.wake
 	if config.Role == RoleCommunity {
+		m.minter, m.vouched = openMinter(m), openVouched(m)
 		if err := m.openCommunity(); err != nil {
 			return nil, err
 		}
@@ -240,6 +259,7 @@ func (m *Mesh) openCommunity() (err error) {
 		return err
 	}
 	m.writeOffs = &writeOffs{mesh: m, list: readCache[[]writeOff](m, m.writeOffsFile())}
+	m.handouts = newHandouts()
 	m.pool, m.relay = &pool{mesh: m}, newRelay(m)
 	if m.office, err = openPostOffice(m); err != nil {
 		return err

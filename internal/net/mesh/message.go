@@ -10,6 +10,8 @@ import (
 
 // request asks a community peer for one thing; exactly one field is set. Each request gets one
 // reply, in order, except that after Answer, Detoured, Carry or Bridged the connection carries a splice.
+//
+// In a request, a reply and a push, a peer skips an unknown field whose key is [codec.FirstSkippable] or more.
 type request struct {
 	// Ping asks for the digest of the directory.
 	Ping *detail `cbor:"1,keyasint,omitempty"`
@@ -24,12 +26,18 @@ type request struct {
 	Vouch   bool     `cbor:"18,keyasint,omitempty"`
 	// Host asks for the peer's card, provided that it would host a space of these owners.
 	Host *hostQuery `cbor:"4,keyasint,omitempty"`
+	// Credentials may go with Host.
+	Credentials *credentials `cbor:"129,keyasint,omitempty"`
 	// Card asks for a person's card.
 	Card *identity.PersonID `cbor:"5,keyasint,omitempty"`
 	// Put leaves parcels in mailboxes.
 	Put []parcel `cbor:"6,keyasint,omitempty"`
 	// Attach asks for the contents of the caller's mailbox, now and as they arrive.
 	Attach *attachment `cbor:"7,keyasint,omitempty"`
+	// Counted goes with the Attach of a device's first link, so that each device is counted once.
+	Counted bool `cbor:"128,keyasint,omitempty"`
+	// Spread, from an attached device, asks whether its person's other home peers have the lists that this one has.
+	Spread bool `cbor:"131,keyasint,omitempty"`
 	// Splice asks to be joined to an attached device.
 	Splice *spliceTarget `cbor:"8,keyasint,omitempty"`
 	// Answer takes a call: this connection is the other half of that splice.
@@ -45,6 +53,8 @@ type request struct {
 	// Spaces has inquiries, each of which asks for the fingerprint of one space. Public asks for those of the public documents whose IDs start so.
 	Spaces [][]byte `cbor:"15,keyasint,omitempty"`
 	Public *[2]byte `cbor:"14,keyasint,omitempty"`
+	// MorePublic may go with Public, and has further prefixes.
+	MorePublic [][2]byte `cbor:"130,keyasint,omitempty"`
 	// Detour asks to be joined to a community peer, and Detoured tells that peer so.
 	Detour   *identity.DeviceID `cbor:"20,keyasint,omitempty"`
 	Detoured bool               `cbor:"21,keyasint,omitempty"`
@@ -54,6 +64,10 @@ type request struct {
 	Carry *identity.DeviceID `cbor:"24,keyasint,omitempty"`
 	// Bridged says that the rest of the connection carries a caller of a bridge, or one under cover.
 	Bridged bool `cbor:"30,keyasint,omitempty"`
+	// Members is about the cooperative's list of members.
+	Members *membersQuery `cbor:"31,keyasint,omitempty"`
+	// Places asks a team's host which of some places in the team have ended.
+	Places *placesQuery `cbor:"32,keyasint,omitempty"`
 }
 
 type comparison struct {
@@ -99,6 +113,11 @@ type reply struct {
 	Reached bool `cbor:"14,keyasint,omitempty"`
 	// Pages answers Rosters, in the same order.
 	Pages [][]byte `cbor:"15,keyasint,omitempty"`
+	// MemberList is the digest of the list of members, in a reply to gossip, a ping or an attachment.
+	MemberList uint64         `cbor:"30,keyasint,omitempty"`
+	Members    *membersAnswer `cbor:"31,keyasint,omitempty"`
+	// Ended answers Places.
+	Ended [][32]byte `cbor:"32,keyasint,omitempty"`
 }
 
 // push is what a home peer tells an attached device unasked.
@@ -119,6 +138,7 @@ const (
 	errFull
 	errPolicy
 	errStorage
+	errUnsupported
 )
 
 func (r refusal) Error() string {
@@ -131,6 +151,8 @@ func (r refusal) Error() string {
 		return "the peer's operator does not allow it"
 	case errStorage:
 		return "the peer cannot write to its disk"
+	case errUnsupported:
+		return "the peer's release does not know the request"
 	}
 	return "the peer refused"
 }
@@ -157,7 +179,7 @@ func receive[T request | reply](c *wire.Conn) (*T, error) {
 		return nil, err
 	}
 	message := new(T)
-	return message, codec.Unmarshal(frame, message)
+	return message, codec.UnmarshalGrowing(frame, message)
 }
 
 // batchOf returns as many of the first parcels as go in one message.

@@ -31,8 +31,9 @@ type outbox struct {
 
 	mu      sync.Mutex
 	waiting int
-	online  chan struct{} // closed and replaced whenever the device attaches
-	damaged []string      // the only copies of notices, which cannot be read
+	unheld  map[identity.PersonID]int // of those, the ones that no peer has yet
+	online  chan struct{}             // closed and replaced whenever the device attaches
+	damaged []string                  // the only copies of notices, which cannot be read
 }
 
 // HasLoss reports whether a notice was damaged before it was sent.
@@ -56,7 +57,7 @@ func (m *Mesh) AcceptLoss() error {
 }
 
 func openOutbox(m *Mesh) (*outbox, error) {
-	o := &outbox{mesh: m, sending: make(chan struct{}, maxSending), online: make(chan struct{})}
+	o := &outbox{mesh: m, sending: make(chan struct{}, maxSending), online: make(chan struct{}), unheld: map[identity.PersonID]int{}}
 	keep := func(path string) { o.damaged = append(o.damaged, path) }
 	return o, readAll(m, m.config.OutboxDir, keep, func(path string, saved savedParcel) {
 		o.waiting++
@@ -130,7 +131,23 @@ func (o *outbox) reconnected() {
 	o.online = make(chan struct{})
 }
 
+// HasMailFor reports whether a notice to a person has yet to reach any community peer.
+func (m *Mesh) HasMailFor(person identity.PersonID) bool {
+	m.outbox.mu.Lock()
+	defer m.outbox.mu.Unlock()
+	return m.outbox.unheld[person] > 0
+}
+
+func (o *outbox) countUnheld(person identity.PersonID, change int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.unheld[person] += change; o.unheld[person] == 0 {
+		delete(o.unheld, person)
+	}
+}
+
 func (o *outbox) post(path string, p parcel) {
+	o.countUnheld(p.Person, 1)
 	o.mesh.tasks.start(func(ctx context.Context) {
 		if o.deliver(ctx, p) {
 			o.mesh.discard(path)
@@ -153,11 +170,14 @@ func (o *outbox) deliver(ctx context.Context, p parcel) bool {
 		o.mu.Unlock()
 
 		window := m.directory.view().window(p.Person)
+		o.lingering.first(window, p.Person)
 		wanted := max(1, min(noticeCopies, len(window)))
 		untried := slices.DeleteFunc(window, func(s Seed) bool { return slices.Contains(acknowledged, s.Key) })
 		acknowledged = append(acknowledged, o.pass(ctx, p, untried, max(1, wanted-len(acknowledged)))...)
 		if len(acknowledged) > 0 {
-			lonely++
+			if lonely++; lonely == 1 {
+				o.countUnheld(p.Person, -1)
+			}
 		}
 		if len(acknowledged) >= wanted || lonely > lonelyPasses {
 			return true
@@ -207,7 +227,7 @@ func (o *outbox) handIn(ctx context.Context, home Seed, p parcel, turns chan str
 	}
 	defer func() {
 		if err == nil && o.mesh.config.Role == RoleSource {
-			o.lingering.keep(&o.mesh.tasks, &errand{c, p.Person})
+			o.lingering.keep(&o.mesh.tasks, &errand{c, p.Person}, lingerTime)
 		} else {
 			c.Close()
 		}

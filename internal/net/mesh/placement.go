@@ -58,7 +58,7 @@ func RankHosts(entries []Entry, owner identity.PersonID, salt [32]byte) []Entry 
 // ProposeHosts asks the best-ranked peers whether they would host a space of these owners, and
 // returns the cards of up to n that said yes. So a peer that has just died is never proposed.
 func (m *Mesh) ProposeHosts(ctx context.Context, owners []identity.PersonID, salt [32]byte, n int, exclude []identity.DeviceID) ([]identity.Card, error) {
-	return m.propose(ctx, owners, n, exclude, func() []Seed { return m.candidates(owners[0], salt) })
+	return m.propose(ctx, owners, salt, n, exclude, func() []Seed { return m.candidates(owners[0], salt) })
 }
 
 // Willing asks some peers in turn whether they would host a space of these owners, and returns the cards of the first n that say yes.
@@ -67,21 +67,25 @@ func (m *Mesh) Willing(ctx context.Context, peers []Entry, owners []identity.Per
 	for i, e := range peers {
 		seeds[i] = Seed{Key: e.Key, Address: e.Address}
 	}
-	cards, _ := m.askToHost(ctx, seeds, owners, n) // none is an answer too
+	cards, _ := m.askToHost(ctx, seeds, owners, nil, n) // none is an answer too
 	return cards
 }
 
-func (m *Mesh) propose(ctx context.Context, owners []identity.PersonID, n int, exclude []identity.DeviceID, ranked func() []Seed) ([]identity.Card, error) {
+func (m *Mesh) propose(ctx context.Context, owners []identity.PersonID, space [32]byte, n int, exclude []identity.DeviceID, ranked func() []Seed) ([]identity.Card, error) {
 	if len(owners) == 0 || len(owners) > maxOwners || n < 1 {
 		return nil, fmt.Errorf("hosts are proposed for 1 to %d owners, and at least one at a time", maxOwners)
 	}
 	m.awaitDirectory(ctx)
 	m.refresh(ctx)
 	peers := slices.DeleteFunc(ranked(), func(s Seed) bool { return slices.Contains(exclude, s.Key) })
-	return m.askToHost(ctx, peers, owners, n)
+	var shown *credentials
+	if len(peers) > 0 {
+		shown = m.credentialsFor(ctx, space)
+	}
+	return m.askToHost(ctx, peers, owners, shown, n)
 }
 
-func (m *Mesh) askToHost(ctx context.Context, peers []Seed, owners []identity.PersonID, n int) ([]identity.Card, error) {
+func (m *Mesh) askToHost(ctx context.Context, peers []Seed, owners []identity.PersonID, shown *credentials, n int) ([]identity.Card, error) {
 	hedge := m.timing.hedge
 	if m.config.Avoid != nil || len(m.shunned()) > 0 { // A peer further down may know the other identity, so only a failure lets it move up.
 		hedge = math.MaxInt64
@@ -103,7 +107,7 @@ func (m *Mesh) askToHost(ctx context.Context, peers []Seed, owners []identity.Pe
 		width: n,
 		try: func(ctx context.Context, peer Seed) (o *offer, err error) {
 			o = &offers[slices.Index(peers, peer)]
-			o.card, err = m.hostCard(ctx, peer, owners)
+			o.card, err = m.hostCard(ctx, peer, owners, shown)
 			o.failed.Store(err != nil)
 			return o, err
 		},
@@ -168,11 +172,17 @@ func (m *Mesh) candidates(owner identity.PersonID, salt [32]byte) []Seed {
 
 // HostCard returns the card of a community peer, with the address at which it answered.
 func (m *Mesh) HostCard(ctx context.Context, peer Seed) (identity.Card, error) {
-	return m.hostCard(ctx, peer, nil)
+	return m.hostCard(ctx, peer, nil, nil)
 }
 
-func (m *Mesh) hostCard(ctx context.Context, peer Seed, owners []identity.PersonID) (identity.Card, error) {
-	r, key, err := m.ask(ctx, peer, &request{Host: &hostQuery{Owners: owners}})
+func (m *Mesh) hostCard(ctx context.Context, peer Seed, owners []identity.PersonID, shown *credentials) (_ identity.Card, err error) {
+	var r *reply
+	q, key := &request{Host: &hostQuery{Owners: owners}, Credentials: shown}, peer.Key
+	if m.pool != nil && len(owners) > 0 && m.members.digestFor(outline) != 0 { // A host's word gets its space in.
+		r, err = m.pool.to(peer)(ctx, q)
+	} else {
+		r, key, err = m.ask(ctx, peer, q)
+	}
 	if err != nil {
 		return identity.Card{}, err
 	}
@@ -185,10 +195,11 @@ func (m *Mesh) hostCard(ctx context.Context, peer Seed, owners []identity.Person
 }
 
 // offerHosting is a community peer's answer to hostCard.
-func (m *Mesh) offerHosting(owners []identity.PersonID) *reply {
+func (m *Mesh) offerHosting(asker identity.DeviceID, owners []identity.PersonID, shown *credentials) *reply {
 	if len(owners) > 0 {
 		switch policy := m.policy(); {
-		case len(owners) > maxOwners, policy.Hosting == HostNobody, m.config.Admit != nil && !m.config.Admit(owners):
+		case len(owners) > maxOwners, policy.Hosting == HostNobody, m.config.Admit != nil && !m.config.Admit(owners),
+			policy.Hosting == HostAnyone && !policy.ForAnyone && !m.accepts(asker, owners, shown):
 			return &reply{Refusal: errPolicy}
 		case policy.full():
 			return &reply{Refusal: errFull}

@@ -3,10 +3,10 @@ package mesh
 import (
 	"errors"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
 
+	"harborline/internal/base/lazyre"
 	"harborline/internal/identity"
 )
 
@@ -20,7 +20,7 @@ const providerBits4, providerBits6 = 16, 32
 // provider's name, so it must not lift a peer whose key ranks nowhere near.
 const SpreadWindow = 3 * OwnerPool
 
-var providerName = regexp.MustCompile(`^([a-z0-9][a-z0-9.:/-]{0,39})?$`)
+var providerName = lazyre.New(`^([a-z0-9][a-z0-9.:/-]{0,39})?$`)
 
 // ParseProvider reads the name that an operator gives. Case does not count.
 func ParseProvider(text string) (Provider, error) {

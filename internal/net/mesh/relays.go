@@ -34,7 +34,7 @@ func RankRelays(entries []Entry, salt [32]byte) []Entry {
 
 // ProposeRelays is ProposeHosts for a space's pool of relays.
 func (m *Mesh) ProposeRelays(ctx context.Context, owners []identity.PersonID, salt [32]byte, n int, exclude []identity.DeviceID) ([]identity.Card, error) {
-	return m.propose(ctx, owners, n, exclude, func() (peers []Seed) {
+	return m.propose(ctx, owners, salt, n, exclude, func() (peers []Seed) {
 		for _, e := range RankRelays(m.Directory(), salt) {
 			peers = append(peers, Seed{Key: e.Key, Address: e.Address})
 		}

@@ -67,17 +67,18 @@ func (r *resident) run(ctx context.Context) {
 func (r *resident) find(ctx context.Context) (*link, error) {
 	m := r.mesh
 	before := m.directory.view()
-	l, err := r.attach(ctx, before.window(m.person()), m.takesCalls())
+	l, err := r.attach(ctx, before.window(m.person()), true)
 	if err == nil || m.gossiper != nil {
 		return l, err
 	}
 	if failure := m.bootstrap(ctx); failure != nil || m.directory.view() == before {
 		return nil, errors.Join(err, failure)
 	}
-	return r.attach(ctx, m.directory.view().window(m.person()), m.takesCalls())
+	return r.attach(ctx, m.directory.view().window(m.person()), true)
 }
 
-func (r *resident) attach(ctx context.Context, peers []Seed, takesCalls bool) (*link, error) {
+// attach makes the first link, or else the lookout.
+func (r *resident) attach(ctx context.Context, peers []Seed, first bool) (*link, error) {
 	m := r.mesh
 	links, err := canvass[*link]{
 		peers: peers,
@@ -86,7 +87,8 @@ func (r *resident) attach(ctx context.Context, peers []Seed, takesCalls bool) (*
 			if err := r.awaitDial(ctx); err != nil {
 				return nil, err
 			}
-			return m.attach(ctx, home, m.profile.have(), takesCalls)
+			a := &attachment{Chain: m.config.Device.Chain().Marshal(), Have: m.profile.have(), Splice: first && m.takesCalls()}
+			return m.attachWith(ctx, home, &request{Attach: a, Counted: first && m.config.Role != RoleCommunity})
 		},
 		release: (*link).close,
 	}.run(ctx, m.timing.hedge)
@@ -110,6 +112,7 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 	m.tasks.start(l.read)
 	r.link.Store(l)
 	m.outbox.reconnected()
+	m.members.heard(l, l.members.Load())
 	defer r.link.Store(nil)
 	defer l.close()
 
@@ -147,7 +150,7 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 		if better := r.better(l); len(better) > 0 && l.listsRead() { // The list may forbid some.
 			if !time.Now().Before(moveAt) {
 				moveAt = time.Now().Add(moving.next())
-				if moved, err := r.attach(ctx, better, m.takesCalls()); err == nil {
+				if moved, err := r.attach(ctx, better, true); err == nil {
 					return moved
 				}
 			}

@@ -24,6 +24,7 @@ func (m *Mesh) Directory() []Entry {
 		l := &listings[i]
 		entries[i] = Entry{
 			Key: l.key(), Address: l.Advert.Address, Bridge: l.Advert.Bridge, Hosting: l.Advert.Hosting, Full: l.Advert.Full,
+			Name: l.Advert.About.Name, Contact: l.Advert.About.Contact, Free: l.Advert.About.Free,
 			Provider: l.provider(), Down: l.down(), DownFor: l.downFor(now), Against: against(signed, l.key()),
 		}
 		entries[i].Expelled = entries[i].Against >= ExpelQuorum

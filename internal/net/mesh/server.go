@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"errors"
+	"reflect"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,6 +18,10 @@ func (m *Mesh) accept(ctx context.Context, c *wire.Conn) {
 	case c.Protocol() == wire.Sync:
 		if m.config.OnSync != nil {
 			m.config.OnSync(c)
+		}
+	case c.Protocol() == wire.Release:
+		if m.config.Role == RoleCommunity {
+			m.serveRelease(ctx, c)
 		}
 	case m.config.Role == RoleCommunity:
 		m.serve(ctx, c)
@@ -34,6 +39,9 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 	pace := rate.NewLimiter(requestsPerSecond, requestsPerSecond)
 	for pace.Wait(ctx) == nil && c.SetDeadline(time.Now().Add(serverIdle)) == nil {
 		q, err := receive[request](c)
+		if err == nil && len(q.MorePublic) > 0 {
+			err = pace.WaitN(ctx, len(q.MorePublic)/prefixesPerRequest)
+		}
 		switch {
 		case err != nil:
 		case m.expulsions.expelled(m.config.Device.ID()): // Its devices must find other homes.
@@ -57,7 +65,18 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 			m.serveBridged(ctx, c)
 			return
 		case q.Attach != nil && attached == nil:
-			attached, err = m.office.attach(c, q.Attach)
+			attached, err = m.office.attach(c, q.Attach, q.Counted)
+		case q.Spread && attached != nil:
+			err = send(c, m.office.tellOfSpread(attached.chain.Person()))
+		case q.Members != nil:
+			var device *identity.Chain
+			if attached != nil {
+				device = &attached.chain
+			}
+			var r *reply
+			if r, err = m.members.answer(ctx, c.Peer(), device, q.Members); err == nil {
+				err = send(c, r)
+			}
 		case q.CallBack != "" && attached == nil:
 			err = send(c, m.callbacks.answer(ctx, c.Peer(), q.CallBack))
 		default:
@@ -81,11 +100,12 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 	v := m.directory.view()
 	switch {
 	case q.Ping != nil && *q.Ping <= complete:
-		return &reply{Digest: v.digests[*q.Ping], Expulsions: m.expulsions.digestFor(*q.Ping), WriteOffs: m.writeOffs.digestFor(*q.Ping)}, nil
+		return &reply{Digest: v.digests[*q.Ping], Expulsions: m.expulsions.digestFor(*q.Ping), WriteOffs: m.writeOffs.digestFor(*q.Ping),
+			MemberList: m.members.digestFor(*q.Ping)}, nil
 	case q.Compare != nil && q.Compare.Detail <= complete:
 		differing := v.differences(&q.Compare.Buckets, q.Compare.Detail)
 		return &reply{Digest: v.digests[q.Compare.Detail], Buckets: differing, Listings: flipAges(v.filter(differing.covers)),
-			Expulsions: m.expulsions.digestFor(q.Compare.Detail), WriteOffs: m.writeOffs.digestFor(q.Compare.Detail)}, nil
+			Expulsions: m.expulsions.digestFor(q.Compare.Detail), WriteOffs: m.writeOffs.digestFor(q.Compare.Detail), MemberList: m.members.digestFor(q.Compare.Detail)}, nil
 	case len(q.Tell) > 0 && !m.roster.believes(asker) && !m.roster.recall(asker, q.Voucher):
 		m.guests.add(q.Tell)
 		return &reply{Refusal: errPolicy}, nil
@@ -95,7 +115,7 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 	case q.Vouch:
 		return m.roster.vouchFor(asker), nil
 	case q.Host != nil:
-		return m.offerHosting(q.Host.Owners), nil
+		return m.offerHosting(asker, q.Host.Owners, q.Credentials), nil
 	case q.Expel != nil:
 		err := m.expulsions.take(q.Expel.List)
 		return &reply{Expelled: m.expulsions.all()}, err
@@ -106,8 +126,10 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 		return m.tellHealth(asker), nil
 	case len(q.Spaces) > 0 && len(q.Spaces) <= maxInquiries && m.config.AnswerInquiries != nil:
 		return &reply{Fingerprints: m.config.AnswerInquiries(q.Spaces)}, nil
-	case q.Public != nil && m.config.PublicUnder != nil:
-		return &reply{Fingerprints: m.config.PublicUnder(*q.Public)}, nil
+	case q.Public != nil && len(q.MorePublic) < maxPrefixes && m.config.PublicUnder != nil:
+		return m.tellOfPublic(append(q.MorePublic, *q.Public)), nil
+	case q.Places != nil && len(q.Places.Places) <= maxPlaces && m.config.EndedPlaces != nil:
+		return m.tellOfPlaces(q.Places), nil
 	case q.Card != nil:
 		return m.office.card(*q.Card), nil
 	case len(q.Put) > 0:
@@ -117,6 +139,8 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 			r.Refusal, err = reason, nil
 		}
 		return r, err
+	case reflect.ValueOf(*q).IsZero():
+		return &reply{Refusal: errUnsupported}, nil
 	}
 	return nil, errProtocol
 }

@@ -10,11 +10,12 @@ import (
 
 // session is a home peer's side of an attached device.
 type session struct {
-	office *postOffice
-	conn   *wire.Conn
-	chain  identity.Chain
-	splice bool // it takes calls
-	flush  job
+	office  *postOffice
+	conn    *wire.Conn
+	chain   identity.Chain
+	splice  bool // it takes calls
+	counted bool // this is a device's first link
+	flush   job
 
 	// The post office's lock guards these.
 	has     map[tag]bool
@@ -23,18 +24,18 @@ type session struct {
 }
 
 // attach adds a device to its person's mailbox and replies. Pushes follow the reply.
-func (o *postOffice) attach(c *wire.Conn, a *attachment) (*session, error) {
+func (o *postOffice) attach(c *wire.Conn, a *attachment, counted bool) (*session, error) {
 	chain, err := identity.ParseChain(a.Chain)
 	if err != nil || chain.Device() != c.Peer() || len(a.Have) > maxSeenNotices+maxLists+2 {
 		return nil, errProtocol
 	}
-	s := &session{office: o, conn: c, chain: chain, splice: a.Splice, has: make(map[tag]bool, len(a.Have))}
+	s := &session{office: o, conn: c, chain: chain, splice: a.Splice, counted: counted, has: make(map[tag]bool, len(a.Have))}
 	s.flush = job{tasks: &o.mesh.tasks, work: s.sendPending}
 	for _, t := range a.Have {
 		s.has[t] = true
 	}
 
-	r := &reply{Digest: o.mesh.directory.view().digests[outline]}
+	r := &reply{Digest: o.mesh.directory.view().digests[outline], MemberList: o.mesh.members.digestFor(outline)}
 	s.outline = r.Digest
 	o.mu.Lock()
 	if b := o.boxes[chain.Person()]; b != nil {

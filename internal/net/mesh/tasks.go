@@ -17,7 +17,10 @@ type tasks struct {
 	running sync.WaitGroup
 }
 
-func (t *tasks) start(work func(context.Context)) {
+func (t *tasks) start(work func(context.Context)) { t.try(work) }
+
+// try is start, and reports false if the work was dropped.
+func (t *tasks) try(work func(context.Context)) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
@@ -25,7 +28,10 @@ func (t *tasks) start(work func(context.Context)) {
 		t.early = append(t.early, work)
 	case t.ctx.Err() == nil:
 		t.running.Go(func() { work(t.ctx) })
+	default:
+		return false
 	}
+	return true
 }
 
 // run lets work proceed until ctx ends, and then waits for all of it.

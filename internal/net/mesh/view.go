@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"harborline/internal/identity"
@@ -71,7 +72,11 @@ func (l *listing) summarize(b []byte, d detail) []byte {
 	}
 	b = append(append(b, l.Advert.Key[:]...), l.Advert.Address...)
 	b = append(append(b, 0, byte(l.Advert.Hosting), bit(l.Advert.Full), bit(l.Gone)), l.Advert.Bridge...)
-	return append(append(b, 0), l.Advert.Provider...)
+	b = append(append(b, 0), l.Advert.Provider...)
+	if a := l.Advert.About; a.Name != "" || a.Contact != "" || a.Mint != "" {
+		b = fmt.Appendf(b, "\x00%q%q%s", a.Name, a.Contact, a.Mint)
+	}
+	return b
 }
 
 // index returns the position of key's listing.

@@ -147,7 +147,7 @@ func (s *bridgeServer) join(stream net.Conn) {
 	}
 	if s.IsOwn(target) {
 		answer(joined) // a failure shows in the handshake
-		if c, err := s.endpoint.secure(opening, stream, "", tls.Server, tlsConfig(s.endpoint.cert, Sync, Mesh)); err == nil {
+		if c, err := s.endpoint.secure(opening, stream, "", tls.Server, tlsConfig(s.endpoint.cert, Sync, Mesh, Release)); err == nil {
 			defer c.Close()
 			opened()
 			s.Handle(c)

@@ -44,7 +44,7 @@ func congestion(socket int) string {
 // ever falls, and every ten seconds it may hold everything back for 200 ms. So it is started afresh, with the window
 // that it had. That is not done on a path that loses many packets, where BBR may have found a provider's limit.
 type burstyConn struct {
-	*net.TCPConn
+	eagerConn
 
 	mu      sync.Mutex
 	wroteAt time.Time
@@ -68,18 +68,27 @@ const (
 
 func forBursts(c net.Conn) net.Conn {
 	if tcp, ok := c.(*net.TCPConn); ok {
-		return &burstyConn{TCPConn: tcp, checkedAt: time.Now()}
+		return &burstyConn{eagerConn: newEagerConn(tcp), checkedAt: time.Now()}
 	}
 	return c
 }
 
 func (c *burstyConn) Write(p []byte) (int, error) {
+	c.beforeWrite()
+	return c.eagerConn.Write(p)
+}
+
+func (c *burstyConn) TryWrite(p []byte) int {
+	c.beforeWrite()
+	return c.eagerConn.TryWrite(p)
+}
+
+func (c *burstyConn) beforeWrite() {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.path != plain {
 		c.prepare(time.Now())
 	}
-	c.mu.Unlock()
-	return c.TCPConn.Write(p)
 }
 
 // prepare goes before a write. A failure here is met again by the write.

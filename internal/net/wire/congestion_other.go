@@ -8,9 +8,9 @@ func preferBBR(uintptr) {}
 
 func retransmitSooner(uintptr) {}
 
-func forBursts(c net.Conn) net.Conn { return c }
+func forBursts(c net.Conn) net.Conn { return eagerly(c) }
 
-func forDialling(c net.Conn) net.Conn { return c }
+func forDialling(c net.Conn) net.Conn { return eagerly(c) }
 
 func avoidBlackHole(uintptr) {}
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/net/release"
 )
 
 // ErrFrameSize reports a frame larger than MaxFrame.
@@ -25,10 +26,13 @@ type Conn struct {
 	tls      *tls.Conn
 	peer     identity.DeviceID
 	protocol Protocol
+	release  release.Info
 	tap      func(to identity.DeviceID, frame [][]byte)
 
 	reader  frameReader
 	writing sync.Mutex
+	// failed is the first error of a write. TLS believes that those records left, so the stream cannot go on.
+	failed error
 }
 
 // Peer returns the key that the other side proved in the handshake.
@@ -36,6 +40,9 @@ func (c *Conn) Peer() identity.DeviceID { return c.peer }
 
 // Protocol returns what the two sides agreed to speak.
 func (c *Conn) Protocol() Protocol { return c.protocol }
+
+// Release returns what the other side said about its program.
+func (c *Conn) Release() release.Info { return c.release }
 
 // RemoteAddr returns the address of the other side, or of the relay if the connection is spliced.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
@@ -56,6 +63,9 @@ func (c *Conn) Close() error { return c.socket.Close() }
 func (c *Conn) ReadFrame() ([]byte, error) {
 	return c.reader.read(c.tls, c.Received(), c.protocol == Sync)
 }
+
+// AtHand reports whether the next frame is small and has come already, so that ReadFrame will not wait. Only the reader may ask.
+func (c *Conn) AtHand() bool { return c.reader.atHand() }
 
 // WriteFrame sends one frame made of the given pieces.
 func (c *Conn) WriteFrame(pieces ...[]byte) error {
@@ -83,23 +93,59 @@ func (c *Conn) WriteParts(parts []Part) error {
 	defer c.writing.Unlock()
 	b := borrowBatch()
 	defer b.release()
+	return c.send(c.sealParts(b, parts))
+}
+
+// BeginParts is WriteParts as far as it can go without waiting. It returns nil if it has finished, and otherwise a function
+// that does the rest and may wait. That must be called, and until it has returned the parts are in use and no other write begins.
+func (c *Conn) BeginParts(parts []Part) (rest func() error) {
+	if !fitOneBatch(parts) || !c.writing.TryLock() {
+		return func() error { return c.WriteParts(parts) }
+	}
+	b := borrowBatch()
+	records := c.sealParts(b, parts)
+	if c.failed == nil {
+		if records = c.socket.trySend(records); len(records) == 0 {
+			b.release()
+			c.writing.Unlock()
+			return nil
+		}
+	}
+	return func() error {
+		defer c.writing.Unlock()
+		defer b.release()
+		return c.send(records)
+	}
+}
+
+func fitOneBatch(parts []Part) bool {
+	size := 0
+	for _, p := range parts {
+		if size += 2*headerSize + p.To - p.From; size > batchSize || frameSize(p.Frame) > MaxFrame {
+			return false
+		}
+	}
+	return true
+}
+
+// sealParts returns the records of the parts' last batch. It sends those of any before it.
+func (c *Conn) sealParts(b *batch, parts []Part) (records []byte) {
 	var header [2 * headerSize]byte
 	for _, p := range parts {
+		if c.failed != nil {
+			return nil
+		}
 		if c.tap != nil && p.From == 0 {
 			c.tap(c.peer, p.Frame)
 		}
-		if err := c.gather(b, p.header(header[:0])); err != nil {
-			return err
-		}
+		c.gather(b, p.header(header[:0]))
 		from, to := p.From, p.To
 		for _, piece := range p.Frame {
-			if err := c.gather(b, piece[min(max(from, 0), len(piece)):min(max(to, 0), len(piece))]); err != nil {
-				return err
-			}
+			c.gather(b, piece[min(max(from, 0), len(piece)):min(max(to, 0), len(piece))])
 			from, to = from-len(piece), to-len(piece)
 		}
 	}
-	return c.flush(b)
+	return c.seal(b)
 }
 
 func frameSize(frame [][]byte) (size int) {
@@ -110,32 +156,33 @@ func frameSize(frame [][]byte) (size int) {
 }
 
 // gather copies p into the batch, which it sends whenever it is full.
-func (c *Conn) gather(b *batch, p []byte) error {
+func (c *Conn) gather(b *batch, p []byte) {
 	for len(p) > 0 {
-		if b.used == len(b.plain) {
-			if err := c.flush(b); err != nil {
-				return err
-			}
+		if b.used == len(b.plain) && c.send(c.seal(b)) != nil {
+			return
 		}
 		n := copy(b.plain[b.used:], p)
 		b.used += n
 		p = p[n:]
 	}
-	return nil
 }
 
-// flush encrypts and sends the batch. Package tls writes each record by itself, so when there are
-// several the socket is corked and they leave together.
-func (c *Conn) flush(b *batch) error {
-	plain := b.plain[:b.used]
-	b.used = 0
-	if len(plain) <= recordSize {
-		_, err := c.tls.Write(plain)
-		return err
-	}
+// seal empties the batch, and returns it as TLS records.
+func (c *Conn) seal(b *batch) (records []byte) {
 	c.socket.cork(b.sealed[:0])
-	_, err := c.tls.Write(plain)
-	return errors.Join(err, c.socket.uncork())
+	if c.failed == nil {
+		_, c.failed = c.tls.Write(b.plain[:b.used])
+	}
+	b.used = 0
+	return c.socket.uncork()
+}
+
+// send writes records, unless a write has failed before.
+func (c *Conn) send(records []byte) error {
+	if c.failed == nil && len(records) > 0 {
+		_, c.failed = c.socket.send(records)
+	}
+	return c.failed
 }
 
 // batch is the scratch space of one WriteParts call.

@@ -30,7 +30,7 @@ func (e *Endpoint) DialCoveredAnonymously(ctx context.Context, target Target, co
 
 // DialCarrier is DialAnonymously with no bridge, since that might be the very peer that is to be called.
 func (e *Endpoint) DialCarrier(ctx context.Context, addr string, expect identity.DeviceID) (*Conn, error) {
-	config, err := throwawayConfig(Mesh, expect)
+	config, err := e.throwawayConfig(Mesh, expect)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/net/release"
 )
 
 // Config describes an Endpoint. Only Device is required.
@@ -32,7 +33,11 @@ type Config struct {
 	// Tap, if set, sees each Sync frame just before its first byte is written. It must not keep the frame.
 	Tap func(to identity.DeviceID, frame [][]byte)
 	// OnMismatch, if set, hears of each handshake that fails with ErrVersion. The address is empty unless this side dialled it.
-	OnMismatch func(peer identity.DeviceID, addr string)
+	OnMismatch func(peer identity.DeviceID, addr string, theirs release.Info)
+	// OnMatch, if set, hears of each that succeeds.
+	OnMatch func(peer identity.DeviceID, theirs release.Info)
+	// Release is what the device says about its program. The default is [release.This].
+	Release release.Info
 	// MayShow, if set, is asked before each dial that would show a peer this device's key and address.
 	MayShow func(peer identity.DeviceID) error
 	// MaxConns caps the inbound connections of a listener. The default is 16,384.
@@ -74,7 +79,8 @@ func New(config Config) (*Endpoint, error) {
 	}
 	config.MaxConns = cmp.Or(config.MaxConns, defaultMaxConns)
 	config.HandshakesPerSecond = cmp.Or(config.HandshakesPerSecond, defaultHandshakesPerSecond)
-	cert, err := certificate(config.Device.Signer())
+	config.Release = cmp.Or(config.Release, release.This())
+	cert, err := certificate(config.Device.Signer(), config.Release)
 	if err != nil {
 		return nil, err
 	}
@@ -120,20 +126,25 @@ func (e *Endpoint) DialAsOutsider(ctx context.Context, addr string, expect ident
 	return e.dialWithNewKey(ctx, Target{expect, addr}, Sync, Cover{})
 }
 
+// DialForRelease is DialAnonymously for a Release connection.
+func (e *Endpoint) DialForRelease(ctx context.Context, addr string, expect identity.DeviceID) (*Conn, error) {
+	return e.dialWithNewKey(ctx, Target{expect, addr}, Release, Cover{})
+}
+
 func (e *Endpoint) dialWithNewKey(ctx context.Context, target Target, protocol Protocol, cover Cover) (*Conn, error) {
-	config, err := throwawayConfig(protocol, target.Key)
+	config, err := e.throwawayConfig(protocol, target.Key)
 	if err != nil {
 		return nil, err
 	}
 	return e.dialListed(ctx, target, config, cover)
 }
 
-func throwawayConfig(protocol Protocol, expect identity.DeviceID) (*tls.Config, error) {
+func (e *Endpoint) throwawayConfig(protocol Protocol, expect identity.DeviceID) (*tls.Config, error) {
 	_, key, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	cert, err := certificate(key)
+	cert, err := certificate(key, e.config.Release.Unnamed())
 	if err != nil {
 		return nil, err
 	}

@@ -1,12 +1,14 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"math/big"
@@ -14,34 +16,38 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/net/release"
 )
 
-// Protocol names what a connection speaks, and its version. It is agreed by ALPN.
+// Protocol names what a connection speaks. It is agreed by ALPN. The names never change: each side's certificate says which levels it reads and writes.
 type Protocol string
 
 const (
 	// Sync carries the records and content of spaces.
-	Sync Protocol = "harborline-sync/8"
+	Sync Protocol = "harborline-sync"
 	// Mesh carries the directory, mailboxes and splices.
-	Mesh Protocol = "harborline-mesh/2"
+	Mesh Protocol = "harborline-mesh"
+	// Release carries signed releases. It has no levels, so any two releases can speak it.
+	Release Protocol = "harborline-release"
 
-	// mismatch is every version's last choice. Agreeing on it proves that the expected peer is there
-	// and speaks another version, which a bare TLS alert would not.
+	// mismatch is every release's last choice. Agreeing on it proves that the expected peer is there
+	// and lacks the protocol, which a bare TLS alert would not.
 	mismatch Protocol = "harborline"
 )
 
 var (
 	// ErrWrongPeer reports that the peer at an address does not have the expected key.
 	ErrWrongPeer = errors.New("another peer answers at this address: ask for a current card")
-	// ErrVersion reports that two peers share no protocol version.
+	// ErrVersion reports that one of two peers does not read what the other writes.
 	ErrVersion = errors.New("the peer speaks another version of the protocol: upgrade harborline on the older side")
 )
 
-// certificate wraps a key in the smallest certificate that TLS accepts. Only the key is ever read.
-func certificate(key crypto.Signer) (tls.Certificate, error) {
+// certificate wraps a key in the smallest certificate that TLS accepts. Only the key and the name are ever read.
+// The name tells of the release, which so costs no message, and is encrypted and signed with the rest of the handshake.
+func certificate(key crypto.Signer, says release.Info) (tls.Certificate, error) {
 	epoch := time.Unix(0, 0)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: epoch, NotAfter: epoch}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: epoch, NotAfter: epoch, Subject: pkix.Name{CommonName: says.String()}}
+	der, err := x509.CreateCertificate(rand.Reader, template, &x509.Certificate{}, key.Public(), key)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("make a TLS certificate: %w", err)
 	}
@@ -95,9 +101,9 @@ func (e *Endpoint) secure(ctx context.Context, stream net.Conn, dialled string, 
 	}
 	c.socket.totals.open.Add(1)
 	c.tls = role(&c.socket, config)
-	if err := c.handshake(ctx); err != nil {
+	if err := c.handshake(ctx, e.config.Release); err != nil {
 		if errors.Is(err, ErrVersion) && e.config.OnMismatch != nil {
-			e.config.OnMismatch(c.peer, dialled)
+			e.config.OnMismatch(c.peer, dialled, c.release)
 		}
 		c.Close()
 		return nil, err
@@ -106,10 +112,13 @@ func (e *Endpoint) secure(ctx context.Context, stream net.Conn, dialled string, 
 		c.tap = e.config.Tap
 	}
 	e.totals.handshakes.Add(1)
+	if e.config.OnMatch != nil && c.protocol != Release {
+		e.config.OnMatch(c.peer, c.release)
+	}
 	return c, nil
 }
 
-func (c *Conn) handshake(ctx context.Context) error {
+func (c *Conn) handshake(ctx context.Context, own release.Info) error {
 	err := c.tls.HandshakeContext(ctx)
 	if err != nil {
 		return err
@@ -118,7 +127,9 @@ func (c *Conn) handshake(ctx context.Context) error {
 	if c.peer, err = provedKey(state); err != nil {
 		return err
 	}
-	if c.protocol = Protocol(state.NegotiatedProtocol); c.protocol == "" || c.protocol == mismatch {
+	c.release = release.Parse(state.PeerCertificates[0].Subject.CommonName)
+	// A dial of a person's device names no protocol, since the name would be in the clear.
+	if c.protocol = cmp.Or(Protocol(state.NegotiatedProtocol), Sync); c.protocol == mismatch || c.protocol != Release && !own.WorksWith(c.release) {
 		return ErrVersion
 	}
 	c.socket.proved.Store(true)

@@ -58,6 +58,7 @@ func (e *Endpoint) DialDevice(ctx context.Context, addr string, knock Knock, exp
 	var list cryptobyte.Builder
 	list.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(knock.helloKey().Config) })
 	config := e.clientConfig(Sync, expect)
+	config.NextProtos = nil
 	config.ServerName, config.EncryptedClientHelloConfigList = knock.serverName(), list.BytesOrPanic()
 	config.EncryptedClientHelloRejectionVerify = func(tls.ConnectionState) error { return ErrWrongPeer }
 	return e.dialDirectly(ctx, addr, config)

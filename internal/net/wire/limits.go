@@ -12,6 +12,10 @@ const (
 	recordSize = 16 << 10
 	// batchSize is the most plaintext handed to the kernel in one write.
 	batchSize = 8 * recordSize
+	// lookAhead is how far past a frame a connection reads, to tell whether more has come with it.
+	lookAhead = 128
+	// maxUnasked bounds the records that TLS writes by itself, which wait for the next frame.
+	maxUnasked = 1 << 10
 	// maxUnsent bounds what the kernel queues but has not sent, so that an urgent frame waits for little.
 	maxUnsent = 128 << 10
 

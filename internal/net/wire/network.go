@@ -21,6 +21,20 @@ type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
+// TryWriter is a stream that can be written without waiting. Each write to any other kind takes a goroutine.
+type TryWriter interface {
+	// TryWrite returns how much of p the stream took. A Write of the rest finds any error.
+	TryWrite(p []byte) int
+}
+
+// TryWrite writes as much as a stream takes at once, which is nothing unless it is a [TryWriter].
+func TryWrite(stream net.Conn, p []byte) int {
+	if w, ok := stream.(TryWriter); ok {
+		return w.TryWrite(p)
+	}
+	return 0
+}
+
 // TCP is the operating system's network.
 type TCP struct{}
 
@@ -66,6 +80,9 @@ func (l tcpListener) Close() error {
 
 // Dial connects to a host:port.
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if literal, err := netip.ParseAddrPort(addr); err == nil {
+		return systemNames.dialLiteral(ctx, literal, dialIP)
+	}
 	host, port, _ := net.SplitHostPort(addr) // the dialer says what is wrong with it
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
 		return dialIP(ctx, addr)

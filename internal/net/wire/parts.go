@@ -54,14 +54,59 @@ type unfinished struct {
 
 // frameReader reads frames, and puts together those that come in parts.
 type frameReader struct {
-	header [headerSize]byte
+	// ahead has what followed the last frame in its TLS record, from next to end.
+	ahead     [lookAhead]byte
+	next, end uint8
 	// slots is nil until a part has come.
 	slots *[Slots]unfinished
 }
 
 func (fr *frameReader) word(r io.Reader) (uint32, error) {
-	_, err := io.ReadFull(r, fr.header[:])
-	return binary.BigEndian.Uint32(fr.header[:]), err
+	var header [headerSize]byte
+	for i := range header {
+		if err := fr.refill(r); err != nil && i > 0 {
+			return 0, truncated(err)
+		} else if err != nil {
+			return 0, err
+		}
+		header[i] = fr.ahead[fr.next]
+		fr.next++
+	}
+	return binary.BigEndian.Uint32(header[:]), nil
+}
+
+// refill waits for a byte unless it has one, and takes those that have come with it.
+func (fr *frameReader) refill(r io.Reader) error {
+	if fr.next < fr.end {
+		return nil
+	}
+	n, err := io.ReadAtLeast(r, fr.ahead[:], 1)
+	fr.next, fr.end = 0, uint8(n)
+	return err
+}
+
+// fill reads all of p. The last byte always comes through ahead, and so brings what follows it.
+func (fr *frameReader) fill(r io.Reader, p []byte) error {
+	for len(p) > 0 {
+		if fr.next == fr.end && len(p) > 1 {
+			if _, err := io.ReadFull(r, p[:len(p)-1]); err != nil {
+				return err
+			}
+			p = p[len(p)-1:]
+		}
+		if err := fr.refill(r); err != nil {
+			return err
+		}
+		n := copy(p, fr.ahead[fr.next:fr.end])
+		p, fr.next = p[n:], fr.next+uint8(n)
+	}
+	return nil
+}
+
+// atHand reports whether a whole frame is ahead.
+func (fr *frameReader) atHand() bool {
+	ahead := fr.ahead[fr.next:fr.end]
+	return len(ahead) >= headerSize && binary.BigEndian.Uint32(ahead) <= uint32(len(ahead)-headerSize)
 }
 
 // read allocates no more than the peer has paid for in bytes: credit at first, then double
@@ -75,7 +120,7 @@ func (fr *frameReader) read(r io.Reader, credit uint64, parts bool) ([]byte, err
 		if word&partBit == 0 || !parts {
 			f, err := begin(word, credit)
 			if err == nil {
-				err = f.extend(r, f.size)
+				err = fr.extend(&f, r, f.size)
 			}
 			if err != nil {
 				return nil, err
@@ -106,7 +151,7 @@ func (fr *frameReader) readPart(r io.Reader, word uint32, credit uint64) ([]byte
 	if length == 0 || length > f.size-len(f.data) {
 		return nil, errPart
 	}
-	if err := f.extend(r, length); err != nil || len(f.data) < f.size {
+	if err := fr.extend(f, r, length); err != nil || len(f.data) < f.size {
 		return nil, err
 	}
 	frame := f.data
@@ -121,14 +166,14 @@ func begin(size uint32, credit uint64) (unfinished, error) {
 	return unfinished{make([]byte, 0, min(uint64(size), max(credit, firstAllocation))), int(size)}, nil
 }
 
-func (f *unfinished) extend(r io.Reader, length int) error {
+func (fr *frameReader) extend(f *unfinished, r io.Reader, length int) error {
 	for end := len(f.data) + length; len(f.data) < end; {
 		filled := len(f.data)
 		if filled == cap(f.data) {
 			f.data = append(make([]byte, 0, min(f.size, 2*filled)), f.data...)
 		}
 		f.data = f.data[:min(end, cap(f.data))]
-		if _, err := io.ReadFull(r, f.data[filled:]); err != nil {
+		if err := fr.fill(r, f.data[filled:]); err != nil {
 			return truncated(err)
 		}
 	}

@@ -27,7 +27,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 		pending:  slots{limit: maxPending},
 		pace:     rate.NewLimiter(rate.Limit(e.config.HandshakesPerSecond), 1+e.config.HandshakesPerSecond/4),
 		turns:    turns{free: turnsPerCore * runtime.GOMAXPROCS(0)},
-		tls:      tlsConfig(e.cert, Sync, Mesh),
+		tls:      tlsConfig(e.cert, Sync, Mesh, Release),
 	}
 	// This hook runs once the hello has arrived and before any public-key work, so a wave waits in
 	// line here while silent connections use up nobody's turn.

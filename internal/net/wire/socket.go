@@ -7,9 +7,12 @@ import (
 	"sync/atomic"
 )
 
-var errLongHandshake = errors.New("the peer sent too much before proving its key")
+var (
+	errLongHandshake = errors.New("the peer sent too much before proving its key")
+	errUnasked       = errors.New("the peer asks too much of TLS itself")
+)
 
-// socket is the stream under TLS. It counts bytes and can hold writes back to send them as one.
+// socket is the stream under TLS. It counts bytes, and holds records back to send them as one.
 type socket struct {
 	net.Conn
 	totals   *counters
@@ -17,9 +20,10 @@ type socket struct {
 	proved   atomic.Bool
 	closed   atomic.Bool
 
-	// mu guards held. Writes do not all come from WriteFrames: a TLS reader may write an alert.
-	mu   sync.Mutex
-	held []byte // not nil while corked
+	// mu guards held and corked. Records do not all come from WriteParts: a TLS reader may answer what it reads.
+	mu     sync.Mutex
+	held   []byte
+	corked bool
 }
 
 // counters are an endpoint's running totals.
@@ -38,14 +42,19 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Write takes records from TLS. After the handshake it only keeps them, so TLS never holds its lock while the
+// network is slow. Otherwise a peer could ask for a new key, read nothing, and so hold up a writer that must not wait.
 func (s *socket) Write(p []byte) (int, error) {
+	if !s.proved.Load() {
+		return s.send(p)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held != nil {
-		s.held = append(s.held, p...)
-		return len(p), nil
+	if !s.corked && len(s.held) > maxUnasked {
+		return 0, errUnasked
 	}
-	return s.send(p)
+	s.held = append(s.held, p...)
+	return len(p), nil
 }
 
 func (s *socket) send(p []byte) (int, error) {
@@ -54,23 +63,25 @@ func (s *socket) send(p []byte) (int, error) {
 	return n, err
 }
 
-// cork collects writes in buffer until uncork.
+// trySend sends what the stream takes at once, and returns the rest.
+func (s *socket) trySend(p []byte) []byte {
+	n := TryWrite(s.Conn, p)
+	s.totals.sent.Add(uint64(n))
+	return p[n:]
+}
+
+// cork collects records in buffer, behind any that TLS has written by itself, until uncork returns them.
 func (s *socket) cork(buffer []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held = buffer
+	s.held, s.corked = append(buffer, s.held...), true
 }
 
-func (s *socket) uncork() error {
+func (s *socket) uncork() (records []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	held := s.held
-	s.held = nil
-	_, err := s.send(held)
-	if err != nil {
-		s.Close() // TLS believes that these records left, so the stream cannot go on
-	}
-	return err
+	records, s.held, s.corked = s.held, nil, false
+	return records
 }
 
 func (s *socket) Close() error {

@@ -18,7 +18,7 @@ func (e *Endpoint) DialThrough(ctx context.Context, carrier *Conn, expect identi
 
 // DialAnonymouslyThrough is DialThrough for a Mesh connection, with a key that is used for nothing else.
 func (e *Endpoint) DialAnonymouslyThrough(ctx context.Context, carrier *Conn, expect identity.DeviceID) (*Conn, error) {
-	config, err := throwawayConfig(Mesh, expect)
+	config, err := e.throwawayConfig(Mesh, expect)
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,8 @@ import (
 
 const (
 	// A queue is long from when it would take longAt to leave the uplink, until it would take shortAt.
-	longAt  = 2 * time.Second
-	shortAt = time.Second
+	longAt  = 1250 * time.Millisecond
+	shortAt = longAt / 2
 	// manyPeople is the fewest whose falling behind puts the brake on, and manyCarriers the fewest whose word does.
 	manyPeople   = 8
 	manyCarriers = 2

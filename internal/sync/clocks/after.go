@@ -10,6 +10,17 @@ func (p Present) After(held Held, b Ballot) bool {
 	return !held.Date.IsZero() && slices.ContainsFunc(b.Votes, func(v Vote) bool { return p.follows(held, v) })
 }
 
+// AfterForGood is After by the date and the votes alone, so that no later restart or comparison can change it.
+func AfterForGood(date Date, b Ballot) bool {
+	return slices.ContainsFunc(b.Votes, func(v Vote) bool { return beyondAllDrift(date, v) })
+}
+
+// beyondAllDrift reports whether a date is later than a vote by a clock that was not reset in between, and by more than any drift or delay explains.
+func beyondAllDrift(date Date, v Vote) bool {
+	reading, read := date.by(v.Host)
+	return read && reading.Run == v.Run && min(date.Doubt, date.Slack) > 0 && time.Unix(0, reading.At).Sub(v.At) > 2*(date.Doubt+date.Slack)
+}
+
 // follows takes two measures of how long after a vote the item was held, and both must put it later. The first is by a comparison of
 // clocks from before that moment, or by their faces. The second is by the comparisons of now, so no single reset misleads both.
 //
@@ -21,8 +32,8 @@ func (p Present) follows(held Held, v Vote) bool {
 	if !read {
 		reading = first
 	}
-	if doubt := held.Date.Doubt; read && reading.Run == v.Run && min(doubt, held.Date.Slack) > 0 && time.Unix(0, reading.At).Sub(v.At) > 2*(doubt+held.Date.Slack) {
-		return true // That clock was not reset in between, and no drift or delay explains so much. No restart since can change this.
+	if beyondAllDrift(held.Date, v) {
+		return true
 	}
 	voter, voterCompared := p.Offsets[v.Host]
 	heldAt, sameClocks := held.Claimed, false

@@ -9,7 +9,7 @@ import (
 	"harborline/internal/base/flat"
 )
 
-// Two devices can order two moments with no common clock. Each has a [Stopwatch], and a message is sent before it arrives.
+// Two devices can order two moments with no common clock. Each has a [Stopwatch], and a message is sent before it arrives. [Chains] does that.
 
 // Sample is what a machine's clocks read.
 type Sample struct {
@@ -77,31 +77,6 @@ func (m Moment) AppendTo(b []byte) []byte {
 // ReadMoment decodes one.
 func ReadMoment(r *flat.Reader) Moment {
 	return Moment{Run(r.Uint32()), time.Duration(r.Uint64()), time.Duration(r.Uint64())}
-}
-
-// atLeast returns how long after an earlier moment this one surely is.
-func (m Moment) atLeast(since Moment) time.Duration {
-	counted := m.Counted - since.Counted
-	return counted - counted/(2*worstDrift)
-}
-
-// within reports whether this moment is surely less than some time after another.
-func (m Moment) within(limit time.Duration, of Moment) bool {
-	most := max(m.Counted-of.Counted, 0) + max(m.Missed-of.Missed, 0)
-	return m.Run == of.Run && most >= 0 && most < limit-most/(2*worstDrift)
-}
-
-// Meeting is a message from another device: when it was sent by that one's stopwatch, and when it came by this one's.
-type Meeting struct{ Sent, Came Moment }
-
-// ShowsLookingBack reports whether their moment was before ours, by a message that was sent after theirs: it was then older than ours is on arrival.
-func (m Meeting) ShowsLookingBack(theirs, ours Moment) bool {
-	return m.Came.within(m.Sent.atLeast(theirs), ours)
-}
-
-// ShowsLookingAhead reports whether their moment was before ours, by a message that came before ours: theirs followed it sooner.
-func (m Meeting) ShowsLookingAhead(theirs, ours Moment) bool {
-	return theirs.within(ours.atLeast(m.Came), m.Sent)
 }
 
 // maxSteps bounds a [Growth].

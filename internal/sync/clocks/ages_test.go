@@ -2,7 +2,6 @@ package clocks
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 )
@@ -57,7 +56,8 @@ func TestNoMeetingPutsALaterMomentFirst(t *testing.T) {
 			theirs[i], ours[i] = them.pass(d, random), us.pass(d, random)
 		}
 		shows := func(their, our Moment) bool {
-			return slices.Contains([]bool{Meeting{theirs[0], ours[0]}.ShowsLookingAhead(their, our), Meeting{theirs[3], ours[3]}.ShowsLookingBack(their, our)}, true)
+			own := Diary{Now: ours[3], Met: []Meeting{{Sent: theirs[0], Came: ours[0]}}}
+			return ChainsTo(our, own, nil).ShowEarlier(their, Meeting{Sent: theirs[3], Came: ours[3]})
 		}
 		if shows(theirs[2], ours[1]) || shows(theirs[1], ours[1]) {
 			t.Fatalf("theirs are %v, and ours %v", theirs, ours)

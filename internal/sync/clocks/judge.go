@@ -191,6 +191,9 @@ func (p Present) loss(host Host, since time.Time) time.Duration {
 	return p.Now.Sub(since).Abs() / worstDrift
 }
 
+// usualSlack is the most that a reading gets from the comparisons of a peer that is in touch with its hosts.
+const usualSlack = time.Second
+
 // order is that of an item and one vote.
 type order uint8
 
@@ -243,7 +246,9 @@ func (p Present) order(held Held, v Vote) order {
 			return itemFirst
 		}
 	// The author's copy allows for drift that no later comparison would show. That is needless if the saver's own clock has been compared since.
+	// Where the date reads several others, a large slack may be that of another, so the lead must exceed what the two can have drifted.
 	case read && !held.Borrowed && held.Date.Readings[0].Host != v.Host && measured && lead > 0 && claimedFirst &&
+		(len(held.Date.Readings) == 2 || held.Date.Slack <= usualSlack || lead > p.gain(signer, voter, voted)) &&
 		reading.Add(max(signer.Path, voter.Path)-held.Date.Slack).Before(v.At):
 		return itemFirst
 	case read && !measured:

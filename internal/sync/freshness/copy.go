@@ -175,7 +175,15 @@ func (c *Copy) Step(s Situation, parts []Part) time.Time {
 }
 
 // Renew takes the lease that the peers' latest answers give. [Copy.Step] does that too.
+// It reads only who the voters are, and each peer's role and what it has given.
 func (c *Copy) Renew(s Situation) { c.lease.renew(s, c.Witness()) }
+
+// Steady reports whether another answer to a renewal could change nothing but when the lease ends. [Copy.Renew] will then do in place of a step.
+func (c *Copy) Steady(now time.Time) bool {
+	l := &c.lease
+	return c.phase == Running && c.state == Current && c.settled && !c.recordsLate && c.Witness() && c.Serves(now) && !c.Waits() && !c.Paused() &&
+		!l.long() && !l.resumed && l.released.IsZero()
+}
 
 // leave enters a state other than Current.
 func (c *Copy) leave(at time.Time, state State) {

@@ -42,8 +42,9 @@ func (l *lease) renew(s Situation, witness bool) {
 	if l.own && witness { // It has been so until now.
 		l.take(s.Now)
 	}
-	var votes []Peer
-	for _, p := range s.Peers {
+	votes := make([]*Peer, 0, usualVoters)
+	for i := range s.Peers {
+		p := &s.Peers[i]
 		// A device passes no lease on, since it could be the one that was revoked.
 		if p.Role == Host {
 			l.take(p.Leased)
@@ -52,14 +53,14 @@ func (l *lease) renew(s Situation, witness bool) {
 			votes = append(votes, p)
 		}
 	}
-	var voted []identity.DeviceID
+	voted := make([]identity.DeviceID, 0, usualVoters)
 	if witness && !s.Abstains && s.Voters.Has(s.Self) {
 		voted = append(voted, s.Self)
 	}
 	if l.own = len(voted) > 0 && s.Voters.Majority(voted); l.own {
 		l.released = time.Time{}
 	}
-	slices.SortFunc(votes, func(a, b Peer) int { return b.Gave.Compare(a.Gave) })
+	slices.SortFunc(votes, func(a, b *Peer) int { return b.Gave.Compare(a.Gave) })
 	for _, vote := range votes {
 		if voted = append(voted, vote.ID); s.Voters.Majority(voted) {
 			if l.take(vote.Gave); vote.Gave.After(l.released) {

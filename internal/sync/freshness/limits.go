@@ -6,6 +6,8 @@ const (
 	// leaseMargin is the share of a lease, one part in so many, that is given up at its end.
 	// It covers a clock that runs slow.
 	leaseMargin = 30
+	// usualVoters is room for the hosts of most spaces. A list that begins with so much stays on the stack.
+	usualVoters = 8
 	// shortLease is the longest lease that ends with a restart or a sleep. Storing it would cost a write every few seconds.
 	shortLease = time.Minute
 	// A longer one is stored each time that its margin has passed, and every maxKeepEvery at least.

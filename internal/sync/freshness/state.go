@@ -60,6 +60,8 @@ type Report struct {
 	HistoryToCome bool
 	// RecordsLate is set in a report on the records while a host that has them all is late in sending them.
 	RecordsLate bool
+	// DateAlleged is set while a peer withholds content, since some clock is past this person's last day.
+	DateAlleged bool
 }
 
 // Scope is what a copy remembers about one of its scopes.
@@ -111,6 +113,7 @@ func (c *Copy) report(s Situation, state State) Report {
 	if state.UpToDate() || c.state == Current || c.state == Listed {
 		r.AsOf = s.Now
 	}
+	r.DateAlleged = !state.UpToDate() && s.any(func(p Peer) bool { return p.says(protocol.DateAlleged) })
 	r.Opening = state.InProgress() && !r.AsOf.After(c.awake) && s.Now.Before(c.awake.Add(Patience))
 	return r
 }

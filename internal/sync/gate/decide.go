@@ -41,6 +41,10 @@ type View struct {
 	AgreedOnCuts bool
 	// Paused is set if the sender knows of records that it lacks.
 	Paused bool
+	// Parked is set if the space has started rules that the sender does not know.
+	Parked bool
+	// OwnCuts are the cuts that a parked sender has signed.
+	OwnCuts []authority.RecordID
 	// Doubted is set if the receiver's appointment as a host is not known to be confirmed.
 	Doubted bool
 	// Successor is set if the sender is a former member, and the receiver has shown by its lineage that it was made a host since.
@@ -99,13 +103,19 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 // that removed it and that cut's past, the rosters since, and answers to what it hands over or retires.
 // A stranger gets what it would get about a space that does not exist, and
 // public documents by a rule of their own.
+// A sender that is parked only asks for records. Of its own it sends the cuts that it has signed, with their past.
 func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
+	if v.Parked && !v.leavesParked(m) {
+		return Drop
+	}
 	switch m := m.(type) {
-	case *protocol.Hello, *protocol.Welcome, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Fetch,
+	case *protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Fetch,
 		*protocol.ReadPublic, *protocol.Absent, *protocol.SetMode, *protocol.Close:
 		return Send // These say nothing about any space.
 	case *protocol.Renew, *protocol.Renewed:
 		return Send // These say only which of the connection's channels have had their records.
+	case *protocol.Progress:
+		return v.progress(to, m)
 
 	case *protocol.Open:
 		if m.Summary != (protocol.Summary{}) {
@@ -172,6 +182,8 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow(v.Content(to, m.Scope) == Send) // It is of no use later.
 	case *protocol.Hint:
 		return v.Content(to, m.Scope)
+	case *protocol.Reached:
+		return allow(IsHost(v.Graph, to) && v.Content(to, m.Scope) == Send) // It is of no use later.
 	case *protocol.Preview:
 		return v.Content(to, m.Scope)
 	case *protocol.WantPreview:
@@ -189,6 +201,21 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return v.Content(to, m.Scope)
 	}
 	return Drop
+}
+
+func (v View) leavesParked(m protocol.Message) bool {
+	withheld := func(id authority.RecordID) bool { return !v.Graph.Covers(v.OwnCuts, id) }
+	switch m := m.(type) {
+	case *protocol.Open, *protocol.SetMode, *protocol.Close, *protocol.Update:
+		return true
+	case *protocol.Heads:
+		return len(m.Heads) == 0
+	case *protocol.Records:
+		return !slices.ContainsFunc(m.List, func(r *authority.Record) bool { return withheld(r.ID()) })
+	case *protocol.Voids:
+		return !slices.ContainsFunc(m.IDs, withheld)
+	}
+	return false
 }
 
 // standsInForHosts reports whether a device is an owner's, in a space that has no hosts.
@@ -273,7 +300,7 @@ func (v View) leased() bool { return v.Lease != nil && v.Lease.Held() }
 
 // Summarises reports whether a device may be told the digest of all that the two share.
 func (v View) Summarises(to identity.DeviceID) bool {
-	return v.membership(to) == authority.Member && v.serves(to, v.Graph.Space().Root())
+	return !v.Parked && v.membership(to) == authority.Member && v.serves(to, v.Graph.Space().Root())
 }
 
 func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {

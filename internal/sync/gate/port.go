@@ -26,11 +26,17 @@ type divisible interface {
 	WriteParts(parts []wire.Part) error
 }
 
+// eager is a Transport that can tell what it can do without waiting.
+type eager interface {
+	BeginParts(parts []wire.Part) (rest func() error)
+	AtHand() bool
+}
+
 // Port owns a Transport, and has no way to write to it but through Decide.
 //
-// One goroutine writes: it calls Offer any number of times under the lock that
-// guards the graphs, releases that lock, and calls Flush at once. Recall, under
-// the same lock, closes the gap between the two.
+// One goroutine writes at a time: it calls Offer any number of times under the lock that
+// guards the graphs, releases that lock, and calls Flush or BeginFlush before it waits for anything.
+// Recall, under the same lock, closes the gap between the two.
 type Port struct {
 	transport Transport
 	peer      identity.DeviceID
@@ -58,6 +64,12 @@ func (p *Port) Peer() identity.DeviceID { return p.peer }
 
 // ReadFrame returns the next incoming frame.
 func (p *Port) ReadFrame() ([]byte, error) { return p.transport.ReadFrame() }
+
+// AtHand reports whether the next frame is small and has come already.
+func (p *Port) AtHand() bool {
+	t, ok := p.transport.(eager)
+	return ok && t.AtHand()
+}
 
 // Received counts the raw bytes that have arrived.
 func (p *Port) Received() uint64 { return p.transport.Received() }
@@ -116,13 +128,37 @@ func (p *Port) Flush() error {
 	if len(p.parts) == 0 {
 		return nil
 	}
+	defer p.endWrite()
+	return p.write()
+}
+
+// BeginFlush is Flush as far as it can go without waiting. It returns nil if it has finished, and
+// otherwise the rest, which must be called at once. The write is under way until that returns.
+func (p *Port) BeginFlush() (rest func() error) {
+	if len(p.parts) == 0 {
+		return nil
+	}
+	t, ok := p.transport.(eager)
+	if !ok {
+		return p.Flush
+	}
+	write := t.BeginParts(p.parts)
+	if write == nil {
+		p.endWrite()
+		return nil
+	}
+	return func() error {
+		defer p.endWrite()
+		return write()
+	}
+}
+
+func (p *Port) endWrite() {
 	defer p.writing.Unlock()
-	err := p.write()
 	p.parts, p.size = emptied(p.parts), 0
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.admitted = emptied(p.admitted)
-	p.mu.Unlock()
-	return err
 }
 
 func (p *Port) write() error {

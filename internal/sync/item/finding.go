@@ -14,16 +14,30 @@ type Finding struct {
 	Date   [32]byte
 }
 
-// Encode returns it as a Verdict's sealed part.
+// The dates of a dispute that was signed only because no judge had ruled: in good time, or on what a bundle brought.
+var (
+	Unheard  = [32]byte{1}
+	InBundle = [32]byte{2}
+)
+
+// Provisional reports whether it is such a dispute.
+func (f Finding) Provisional() bool { return f.Date == Unheard || f.Date == InBundle }
+
+// MaxFindings bounds those of one Verdict.
+const MaxFindings = 128
+
+// Encode returns it as a Verdict's sealed part. Several may follow each other there.
 func (f Finding) Encode() []byte {
 	return flat.AppendKey(flat.AppendKey(flat.AppendBool(nil, f.Disputed), f.Holder), f.Date)
 }
 
-// ParseFinding reads a Verdict's sealed part.
-func ParseFinding(b []byte) (_ Finding, ok bool) {
+// ParseFindings reads a Verdict's sealed part.
+func ParseFindings(b []byte) (list []Finding, ok bool) {
 	r := flat.NewReader(b)
-	f := Finding{Disputed: r.Bool(), Holder: r.Key(), Date: r.Key()}
-	return f, r.Done()
+	for len(list) == 0 || r.Len() > 0 && len(list) < MaxFindings {
+		list = append(list, Finding{Disputed: r.Bool(), Holder: r.Key(), Date: r.Key()})
+	}
+	return list, r.Done()
 }
 
-func isFinding(b []byte) bool { _, ok := ParseFinding(b); return ok }
+func isFinding(b []byte) bool { _, ok := ParseFindings(b); return ok }

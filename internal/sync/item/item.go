@@ -41,7 +41,7 @@ const (
 	Refusal
 	// Consent says that its author, an owner's device in a space without hosts, knows no reason against some erasures.
 	Consent
-	// Verdict says that some versions by a writer who was cut are late or disputed. Its sealed part is a [Finding], in the clear.
+	// Verdict says that some versions by a writer who was cut are late or disputed. Its sealed part is one [Finding] or more, in the clear.
 	Verdict
 )
 

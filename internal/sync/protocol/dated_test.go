@@ -18,7 +18,8 @@ func TestADatedReceiptSurvivesTheWireAndCannotBeChanged(t *testing.T) {
 	dated := protocol.SignDated(host, threeClocks, []item.ID{{1}, {2}})
 	for _, m := range []protocol.Message{dated, &protocol.RunKey{Key: host.ID()}, &protocol.Evidence{Signer: host.ID(), Age: time.Minute, Dated: dated},
 		&protocol.Evidence{Dated: dated, Witnessed: &protocol.Witnessed{Scope: [32]byte{1}, Held: clocks.Moment{Run: 2, Counted: 3}, Sent: clocks.Moment{Run: 4, Missed: 5}}},
-		&protocol.Clock{Now: 1, Stopwatch: clocks.Moment{Run: 2, Counted: 3}}, &protocol.Clock{Now: 1, Ended: 2, Stopwatch: clocks.Moment{Run: 3, Missed: 4}}} {
+		&protocol.Clock{Now: 1, Stopwatch: clocks.Moment{Run: 2, Counted: 3}}, &protocol.Clock{Now: 1, Ended: 2, Stopwatch: clocks.Moment{Run: 3, Missed: 4}},
+		&protocol.Clock{Stopwatch: clocks.Moment{Run: 1}, WantsMet: true, Met: []clocks.Meeting{{From: host.ID(), Sent: clocks.Moment{Run: 2}, Came: clocks.Moment{Counted: 3}}}}} {
 		if _, got, err := protocol.Decode(encode(1, m)); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("%+v came back as %+v: %v", m, got, err)
 		}

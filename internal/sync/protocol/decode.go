@@ -13,9 +13,10 @@ import (
 // ErrMalformed is wrapped by every refusal of a frame.
 var ErrMalformed = errors.New("malformed frame")
 
-var errUnknownType = errors.New("unknown type")
+// ErrUnknownType reports a message that this release does not know and may not skip.
+var ErrUnknownType = errors.New("unknown type")
 
-// Decode reads one frame. The message keeps parts of it.
+// Decode reads one frame. The message keeps parts of it. A refusal still names the channel.
 func Decode(frame []byte) (Channel, Message, error) {
 	d := decoder{Reader: flat.NewReader(frame)}
 	t, ch := tag(d.Uint8()), Channel(d.Uint32())
@@ -27,7 +28,7 @@ func Decode(frame []byte) (Channel, Message, error) {
 		d.err = errors.New("truncated, or followed by other bytes")
 	}
 	if d.err != nil {
-		return 0, nil, fmt.Errorf("%w of type %d: %w", ErrMalformed, t, d.err)
+		return ch, nil, fmt.Errorf("%w of type %d: %w", ErrMalformed, t, d.err)
 	}
 	return ch, m, nil
 }
@@ -40,11 +41,9 @@ type decoder struct {
 func (d *decoder) message(t tag) Message {
 	switch t {
 	case tagHello:
-		m := &Hello{Knows: Vocabulary{d.Uint8(), d.Uint8()}, Chain: d.Rest()}
+		m := &Hello{Spare: d.Uint16(), Chain: d.Rest()}
 		d.limit("bytes of chain", len(m.Chain), MaxChain)
 		return m
-	case tagWelcome:
-		return &Welcome{Knows: Vocabulary{d.Uint8(), d.Uint8()}}
 	case tagBeat:
 		return &Beat{}
 	case tagPing:
@@ -118,6 +117,10 @@ func (d *decoder) message(t tag) Message {
 		return d.readPublic()
 	case tagPublic:
 		return d.public()
+	case tagProgress:
+		return d.progress()
+	case tagReached:
+		return d.reached()
 	case tagRenew:
 		return &Renew{Ask: d.Uint8()}
 	case tagRenewed:
@@ -159,10 +162,10 @@ func (d *decoder) message(t tag) Message {
 	case tagAbsent:
 		return &Absent{Request: d.Uint32()}
 	}
-	if t >= firstOptional {
+	if t >= firstSkippable {
 		return &Unknown{Type: uint8(t), Body: d.Rest()}
 	}
-	d.err = errUnknownType
+	d.err = ErrUnknownType
 	return nil
 }
 

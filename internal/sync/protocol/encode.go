@@ -62,10 +62,11 @@ const (
 	tagApproval
 	tagLineage
 	tagElection
-	tagWelcome
 	tagEnvelopes
 	tagMet
 	tagRunKey
+	tagProgress
+	tagReached
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.
@@ -100,7 +101,7 @@ func (*Blob) tag() tag       { return tagBlob }
 func (*Absent) tag() tag     { return tagAbsent }
 
 func (m *Hello) encode(b []byte) ([]byte, [][]byte) {
-	return append(append(b, m.Knows[:]...), m.Chain...), nil
+	return append(binary.BigEndian.AppendUint16(b, m.Spare), m.Chain...), nil
 }
 
 func (*Beat) encode(b []byte) ([]byte, [][]byte)      { return b, nil }

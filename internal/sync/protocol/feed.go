@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"math"
 
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
@@ -25,8 +26,11 @@ type Forward struct {
 }
 
 // Carry tells a carrier how many copies of each write a host's tree has it send.
-// It answers the first with a Load, and sends another whenever that has changed much.
+// It answers the first with a Load, and sends another whenever that has changed much, until it is [Released].
 type Carry struct{ Copies uint32 }
+
+// Released in place of a number of copies says that the host has no more use for carriers.
+const Released uint32 = math.MaxUint32
 
 // Load says how much more of a space a peer could send.
 type Load struct {

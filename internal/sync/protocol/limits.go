@@ -4,6 +4,10 @@ package protocol
 const (
 	// MaxIDs bounds the item IDs in one message.
 	MaxIDs = 1024
+	// MaxNotes bounds the notes in one Progress.
+	MaxNotes = 1024
+	// MaxReached bounds the readers in one Reached.
+	MaxReached = 512
 	// MaxPreviewedHeads bounds the heads that a Preview names for one document.
 	MaxPreviewedHeads = 64
 	// MaxRecords bounds the authority records in one message.

@@ -91,6 +91,14 @@ const (
 	Heir
 	// Bequeathing means that it is a host that is about to stop, and has a last lease for the owners' devices.
 	Bequeathing
+	// Parked goes with Declined, and means that the space has started rules which its release does not know.
+	Parked
+	// DateAlleged means that it sends the receiver no content, since some member's clock is past the receiver's last day.
+	DateAlleged
+	// Spare means that it is a host that hears all the others in time and feeds no device, so hints to it may wait for a Progress.
+	Spare
+	// StandsBy means that it is a host that hints to some device, and so has a use for a Reached.
+	StandsBy
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.
@@ -98,7 +106,8 @@ type Summary [16]byte
 
 // Hello is the first message of the side that dialled. It proves whose device this is.
 type Hello struct {
-	Knows Vocabulary
+	// Spare is skipped. Stored bundles have anything there.
+	Spare uint16
 	Chain []byte
 }
 

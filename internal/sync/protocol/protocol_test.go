@@ -24,7 +24,7 @@ func samples(tb testing.TB) []protocol.Message {
 	}
 	ids, shelf := []item.ID{{4}, {5}}, protocol.Set{Scope: stamp.Scope, Envelopes: true}
 	return []protocol.Message{
-		&protocol.Hello{Knows: protocol.Known(), Chain: []byte("chain")}, &protocol.Beat{}, &protocol.Ping{}, &protocol.Pong{},
+		&protocol.Hello{Chain: []byte("chain")}, &protocol.Beat{}, &protocol.Ping{}, &protocol.Pong{},
 		&protocol.Open{Space: stamp.Space, Mode: protocol.Full, Standing: protocol.Witness, Summary: protocol.Summary{6}},
 		&protocol.Same{Standing: protocol.Ready}, &protocol.Update{Standing: protocol.NoRoom},
 		&protocol.Heads{Standing: protocol.Ready, Ask: true, Heads: stamp.Heads, Landmarks: []authority.RecordID{{7}}},
@@ -95,7 +95,7 @@ func TestOnlyWhatCannotBearOnAccessTakesUnknownFields(t *testing.T) {
 }
 
 func skipsFields(m protocol.Message) bool {
-	return slices.Contains(strings.Fields("Welcome Beat Ping Pong Hint Want WantBlobs NoBlobs WantPreview WantHistory WantAhead Skip"), reflect.TypeOf(m).Elem().Name())
+	return slices.Contains(strings.Fields("Beat Ping Pong Hint Want WantBlobs NoBlobs WantPreview WantHistory WantAhead Skip"), reflect.TypeOf(m).Elem().Name())
 }
 
 // FuzzDecode checks that no message has two encodings, but that records may be packed and fields at the end skipped.

@@ -6,7 +6,10 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/observe"
 	"harborline/internal/sync/protocol"
 )
 
@@ -20,23 +23,7 @@ func (n *Node) Stamp(space authority.SpaceID, scope authority.ScopeID, level aut
 	if err != nil {
 		return item.Stamp{}, err
 	}
-	return s.byScope[scope].stamp(level)
-}
-
-func (sc *scope) stamp(level authority.Level) (item.Stamp, error) {
-	if sc == nil || !sc.held {
-		return item.Stamp{}, ErrForbidden
-	}
-	s := sc.s
-	grants, ok := s.graph.Proof(s.n.self, sc.id, level)
-	if !ok {
-		return item.Stamp{}, ErrForbidden
-	}
-	if err := s.mergeHeads(); err != nil {
-		return item.Stamp{}, err
-	}
-	return item.Stamp{Space: s.id, Scope: sc.id, Heads: slices.Clone(s.graph.Heads()), Grants: slices.Clone(grants),
-		Rank: uint64(sc.main.digest.Len())}, nil
+	return s.ByScope[scope].Stamp(level)
 }
 
 // Publish stores one of this device's own items and starts sending it. It keeps
@@ -67,24 +54,24 @@ func (n *Node) Import(it *item.Item, blobs []byte) error {
 }
 
 func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
-	if sc := s.byScope[it.Scope]; sc == nil || !sc.held {
+	if sc := s.ByScope[it.Scope]; sc == nil || !sc.Held {
 		return ErrForbidden
 	}
 	if s.lastCut != (authority.RecordID{}) && !s.graph.Covers(it.Heads, s.lastCut) {
 		return ErrStale
 	}
-	if sc := s.byScope[it.Scope]; sc.condemns(it) || sc.buildsOnErased(it) {
+	if sc := s.ByScope[it.Scope]; sc.Condemns(it) || sc.BuildsOnErased(it) {
 		return ErrErased
 	}
 	if !s.entitled(it) {
 		return ErrForbidden
 	}
-	if missing, err := s.lacking(it); err != nil {
+	if missing, err := s.Lacking(it); err != nil {
 		return err
 	} else if len(missing) > 0 {
 		return fmt.Errorf("an item that this one builds on was %w", ErrNotFound)
 	}
-	if s.entryOf(it) != nil {
+	if s.EntryOf(it) != nil {
 		return nil
 	}
 	m := &protocol.Item{Flags: protocol.Live, Item: it, Payload: blobs}
@@ -105,31 +92,31 @@ func (s *space) publish(it *item.Item, blobs []byte, bulk bool) error {
 
 func (s *space) entitled(it *item.Item) bool {
 	return len(s.absent(slices.Clone(it.Heads))) == 0 &&
-		s.graph.SeemedEntitled(it.Author, it.Scope, s.levelFor(it), it.Grants, it.Heads)
+		s.graph.SeemedEntitled(it.Author, it.Scope, s.LevelFor(it), it.Grants, it.Heads)
 }
 
 func sizeOf(m *protocol.Item) int { return len(m.Item.Raw) + len(m.Payload) }
 
 // keep stores an item that lacks nothing, and passes it on. It came on a
 // channel, or with nil is this node's own.
-func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
+func (s *space) keep(m *protocol.Item, from *channel) (*history.Entry, error) {
 	n, it := s.n, m.Item
-	st := stored{item: it, rawSize: uint32(len(it.Raw)), size: uint32(len(it.Raw) + it.PayloadSize())}
-	e, payload := s.entryOf(it), m.Payload
-	lent := e == nil && len(payload) > 0 && it.Kind != item.Salvage && s.blobs.borrows(from)
+	st := layout.Stored{Item: it, RawSize: uint32(len(it.Raw)), Size: uint32(len(it.Raw) + it.PayloadSize())}
+	e, payload := s.EntryOf(it), m.Payload
+	lent := e == nil && len(payload) > 0 && it.Kind != item.Salvage && s.backfill.borrows(from)
 	if lent || m.Flags&protocol.Bare != 0 {
-		st.holding, payload = bare, nil
+		st.Holding, payload = layout.Bare, nil
 	}
-	if e == nil && s.overAllowance(it) {
+	if e == nil && s.OverAllowance(it) {
 		return nil, fmt.Errorf("%w: this device has used up its room for keys and notes in the space", ErrNoRoom)
 	}
 	err := ErrNoRoom
 	if len(n.disk.unwritten) == 0 && (e != nil || s.room.takes(m, from)) {
-		err = s.arrivals.append(&st, payload, from)
+		err = s.storeItem(&st, payload, from)
 	}
 	if err != nil {
 		if from != nil {
-			s.byScope[it.Scope].fresh.Refused = true
+			s.ByScope[it.Scope].Fresh.Refused = true
 			s.room.refuse(sizeOf(m))
 		}
 		return nil, err
@@ -138,78 +125,81 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	if from != nil {
 		sender = from.link.peer
 	}
-	kind := AuditItem
-	if st.holding == bare {
-		kind = AuditListed
+	kind := observe.AuditItem
+	if st.Holding == layout.Bare {
+		kind = observe.AuditListed
 	}
-	n.audit(Audit{Kind: kind, Space: s.id, Scope: it.Scope, ID: it.ID, Item: it, Peer: sender, Ref: st.ref})
+	n.audit(observe.Audit{Kind: kind, Space: s.id, Scope: it.Scope, ID: it.ID, Item: it, Peer: sender, Ref: st.Ref})
 
-	event := Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource,
-		Early: it.Kind == item.Version && !n.Budget.light && from != nil && (m.Flags&protocol.Bare != 0 || s.blobs.needsBare(it))}
+	event := observe.Event{Kind: observe.ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource,
+		Early: it.Kind == item.Version && !n.Budget.light && from != nil && (m.Flags&protocol.Bare != 0 || s.Blobs.NeedsBare(it))}
 	if m.Flags&(protocol.Bulk|protocol.Bare) == 0 {
 		event.Blobs = m.Payload
 	}
-	if s.byScope[it.Scope].everReadable && (!it.Stub || it.Kind == item.Epoch) { // A host has no use for it, and would wake a goroutine for each.
+	if s.ByScope[it.Scope].EverReadable && (!it.Stub || it.Kind == item.Epoch) { // A host has no use for it, and would wake a goroutine for each.
 		n.emit(event)
 	}
 	if e != nil {
-		n.disk.discard(e.ref)
-		e.ref, n.disk.lastRepair = st.ref, st.ref
-		e.hold(st.holding, 0)
-		if e.setDamaged(false); e.swap(st) && e.doc != nil {
-			e.doc.announceChange()
+		n.disk.discard(e.Ref)
+		e.Ref, n.disk.lastRepair = st.Ref, st.Ref
+		e.Hold(st.Holding, 0)
+		if e.SetDamaged(false); e.Swap(st) && e.Doc != nil {
+			e.Doc.AnnounceChange()
 		}
-		s.blobs.came(e, from)
+		s.backfill.came(e, from)
 		n.disk.wantSync()
 	} else {
-		e = s.insert(st)
+		e = s.Insert(st)
 		s.welcome(e, from, m.Flags&protocol.Live != 0)
-		if e.kind == item.Version {
+		if e.Kind == item.Version {
 			if s.writes++; s.writes == 1 && !s.host && len(n.order) > manySpaces {
 				s.reroute()
 			}
 		}
 		if s.loader.unstrand(it); s.host && from != nil {
-			e.scope.noteFanOut(it)
+			noteFanOut(e.Scope, it)
 		}
 	}
-	e.early = event.Early
+	e.Early = event.Early
+	s.routes.use()
 	awaited := s.asking.stored(e, from)
-	s.blobs.kept(e, m, from, lent, awaited.Hinted && m.Flags != fedRepair || m.Flags&protocol.Live != 0)
-	if awaited.Hinted && !awaited.Overdue && s.host && from != nil && from.host || s.routes.branch.hastens(m, from) { // A new write is as urgent whichever way it came.
+	s.backfill.kept(e, m, from, lent, awaited.Hinted && m.Flags != fedRepair || m.Flags&protocol.Live != 0)
+	if awaited.Hinted && !awaited.Overdue && s.host && from != nil && from.host { // A new write is as urgent whichever way it came.
 		m = &protocol.Item{Flags: protocol.Live, Item: it, Payload: m.Payload}
 	}
-	if !s.host && goesByFeed(m) {
-		s.routes.branch.noteLive(s, sizeOf(m))
+	if it.Kind == item.Envelope {
+		s.swarm.noteEnvelope(it)
 	}
-	if !e.stub {
+	if !e.Stub {
 		s.spread(e, m, from)
-	} else if e.doc != nil {
-		e.doc.announceChange()
+	} else if e.Doc != nil {
+		e.Doc.AnnounceChange()
 	}
-	e.scope.noteForErasures(e)
+	e.Scope.NoteForErasures(e)
 	if s.damage.expected(s) {
 		s.wakeIn(0)
 	}
-	s.placeStrandedOn(e.id)
+	s.placeStrandedOn(e.ID)
 	return e, nil
 }
 
 // welcome follows an item's entry into the index.
-func (s *space) welcome(e *entry, from *channel, live bool) {
-	e.noteBuiltOnSetAside()
-	for _, d := range e.giveSupport() {
-		d.announceChange()
+func (s *space) welcome(e *history.Entry, from *channel, live bool) {
+	e.NoteBuiltOnSetAside()
+	for _, d := range e.GiveSupport() {
+		d.AnnounceChange()
 	}
-	if e.kind == item.Version && slices.ContainsFunc(e.links, func(parent *entry) bool { return !parent.signer.live && parent.missedByRemover(deadlines()) }) {
-		e.scope.recountSoon()
+	if e.Kind == item.Version && slices.ContainsFunc(e.Links, func(parent *history.Entry) bool {
+		return !parent.Signer.Live && parent.MissedByRemover(history.Deadlines())
+	}) {
+		e.Scope.RecountSoon()
 	}
-	if e.own() {
+	if e.Own() {
 		s.outbox.track(e)
-	} else if s.hearsEvidence() && !e.signer.live {
-		s.evidence.reconsider()
+	} else if s.HearsEvidence() && !e.Signer.Live {
+		s.Evidence.Reconsider()
 	}
-	s.blobs.cameAnew(e, from)
+	s.backfill.cameAnew(e, from)
 	s.previews.noteStored(e, live)
-	s.parked.arrived(e.id)
+	s.parked.arrived(e.ID)
 }

@@ -7,7 +7,10 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/clocks"
+	"harborline/internal/sync/expiry"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 )
@@ -20,13 +23,14 @@ const (
 	dateEvery = time.Minute
 	// A peer says the time again after clockEvery, or when its clock has been set by more than clockSlack.
 	clockEvery = time.Hour
-	clockSlack = 2 * time.Second
+	clockSlack = expiry.ClockSlack
 )
 
 // channelClock is what the two ends of a channel have said of their clocks.
 type channelClock struct {
 	ours, theirs    toldTime
 	saidAt, heardAt time.Time
+	meetings        channelMeetings
 }
 
 // toldTime is what a channel keeps of a [protocol.Clock].
@@ -40,12 +44,8 @@ func (n *Node) reading(seconds int64, at time.Time) time.Time {
 	return time.Unix(seconds, 0).Add(n.now.Sub(at))
 }
 
-// lead returns how far the other end's clock is ahead of this node's, or zero if it has not told the time.
-func (x *channelClock) lead(n *Node) time.Duration {
-	if x.theirs.Now == 0 {
-		return 0
-	}
-	return n.reading(x.theirs.Now, x.heardAt).Sub(n.now)
+func (x *channelClock) told() expiry.Clock {
+	return expiry.Clock{Read: x.theirs.Now, HeardAt: x.heardAt}
 }
 
 // tellClock gives the other end the second opinions that it may need, when they have changed.
@@ -55,8 +55,8 @@ func (c *channel) tellClock(ended authority.EndDate) {
 		return
 	}
 	hostless := len(s.graph.Hosts()) == 0
-	exact, dates := !c.host && (s.host || hostless), len(s.expiries.dates) > 0 && (c.host || hostless)
-	if dates && !s.n.cfg.HostsOnly && x.lead(s.n) < -clockSlack { // It would serve past a date. An alias keeps quiet, since a clock's error can identify it.
+	exact, dates := !c.host && (s.host || hostless), s.expiries.dates.Any() && (c.host || hostless)
+	if dates && !s.n.cfg.HostsOnly && x.told().Lead(s.n.now) < -clockSlack { // It would serve past a date. An alias keeps quiet, since a clock's error can identify it.
 		exact = true
 	}
 	var m protocol.Clock
@@ -64,6 +64,9 @@ func (c *channel) tellClock(ended authority.EndDate) {
 		m.Ended = ended
 	}
 	stale := exact != (x.ours.Now != 0) || exact && (s.n.now.Sub(x.saidAt) > clockEvery || s.n.reading(x.ours.Now, x.saidAt).Sub(s.n.now).Abs() > clockSlack)
+	if exact && hostless && c.addMeetings(&m) {
+		stale = true
+	}
 	if !stale && (!dates || !x.saidAt.IsZero() && m.Ended == x.ours.Ended) {
 		return
 	}
@@ -71,15 +74,15 @@ func (c *channel) tellClock(ended authority.EndDate) {
 		m.Now = s.n.now.Unix()
 	}
 	if exact && hostless {
-		m.Stopwatch = s.moment()
+		m.Stopwatch = s.Moment()
 	}
 	x.ours, x.saidAt = toldTime{m.Now, m.Ended}, s.n.now
-	c.sendWithin(waitFor(!dates), controlLane, &m)
+	c.sendWithin(waitFor(!dates), controlLane, new(m)) // A copy, so that only a message that is sent is allocated.
 }
 
 func (c *channel) onClock(m *protocol.Clock) {
 	if c.clock.theirs, c.clock.heardAt = (toldTime{m.Now, m.Ended}), c.link.n.now; c.space != nil {
-		c.noteMeeting(m.Stopwatch)
+		c.noteMeeting(m)
 		c.space.expiries.allege() // A write may follow at once.
 		c.space.wakeIn(0)
 	}
@@ -102,20 +105,19 @@ func (s *space) present() (earliest, latest time.Time, ok bool) {
 	if own.Sub(other).Abs() <= clockSlack {
 		return own, own, true
 	}
-	return earlier(own, other), later(own, other), true
+	return pace.Earlier(own, other), pace.Later(own, other), true
 }
 
 // ages knows by when a device held each of a space's versions.
 type ages struct {
 	line clocks.Timeline
-	// newest is the latest version in the store, and nextAt the soonest that it may be dated.
-	newest store.Ref
+	// nextAt is the soonest that the newest version may be dated.
 	nextAt time.Time
 }
 
 func (s *space) tickAges() {
 	a := &s.ages
-	if _, dated := a.line.By(uint64(a.newest)); dated || a.newest == 0 || s.n.cfg.Community || !a.nextAt.IsZero() && !s.due(a.nextAt) {
+	if _, dated := a.line.By(uint64(s.NewestVersion)); dated || s.NewestVersion == 0 || s.n.cfg.Community || !a.nextAt.IsZero() && !s.due(a.nextAt) {
 		return
 	}
 	_, latest, ok := s.present()
@@ -124,7 +126,7 @@ func (s *space) tickAges() {
 	}
 	a.nextAt = s.n.now.Add(dateEvery)
 	by := latest.Unix() + 1
-	if ref, err := s.n.disk.append(binary.BigEndian.AppendUint64(meta(tagHeldBy, s.id, 8), uint64(by))); err == nil {
+	if ref, err := s.n.disk.append(binary.BigEndian.AppendUint64(layout.Meta(layout.TagHeldBy, s.id, 8), uint64(by))); err == nil {
 		s.noteDate(ref, by)
 	}
 }
@@ -164,9 +166,9 @@ func (rd *Reader) HeldBy(space authority.SpaceID, versions []item.ID) (times []t
 		}
 		for _, id := range pageOf(versions, from) {
 			by := latest
-			if e := s.item(id); e != nil {
-				marked, _ := s.ages.line.By(uint64(e.ref))
-				by, s.ages.newest = earlier(by, marked), max(s.ages.newest, e.ref) // A repair moves a version past the marks.
+			if e := s.Item(id); e != nil {
+				marked, _ := s.ages.line.By(uint64(e.Ref))
+				by, s.NewestVersion = pace.Earlier(by, marked), max(s.NewestVersion, e.Ref) // A repair moves a version past the marks.
 			}
 			times = append(times, by)
 		}

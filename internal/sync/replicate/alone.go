@@ -11,8 +11,8 @@ func (ws *Writes) WrittenAlone(space authority.SpaceID, version item.ID) bool {
 	n.lock()
 	defer n.unlock()
 	if s := n.spaces[space]; s != nil {
-		e := s.item(version)
-		return e != nil && e.own() && !e.counted && !e.saved()
+		e := s.Item(version)
+		return e != nil && e.Own() && !e.Counted && !e.Saved()
 	}
 	return false
 }

@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/identity"
 	"harborline/internal/sync/archive"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/store"
 	"harborline/tools/crashfs"
@@ -25,18 +26,18 @@ func TestHistoryWaitsForTheArchiverButNotForLong(t *testing.T) {
 	expect := func(versions int, want time.Duration, when string) {
 		t.Helper()
 		for range versions {
-			if got := n.archiver.owe(&item.Item{Body: item.Body{Kind: item.Version, Parents: make([]item.ID, 1)}}); got != want {
+			if got := n.history.Archiver.Owe(&item.Item{Body: item.Body{Kind: item.Version, Parents: make([]item.ID, 1)}}); got != want {
 				t.Fatalf("%s it waits %v", when, got)
 			}
 		}
 	}
-	n.archiver.news = 8
+	n.history.Archiver.News = 8
 	expect(8, 0, "within a batch")
-	expect(1, maxArrearsWait, "past a batch")
-	now = now.Add(maxArrearsWait)
+	expect(1, history.MaxArrearsWait, "past a batch")
+	now = now.Add(history.MaxArrearsWait)
 	expect(1, 0, "once the sweep is late")
 	n.Sweep()
 	expect(100, 0, "with nothing to archive")
-	n.archiver.news = 8
-	expect(1, maxArrearsWait, "before the next sweep")
+	n.history.Archiver.News = 8
+	expect(1, history.MaxArrearsWait, "before the next sweep")
 }

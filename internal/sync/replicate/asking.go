@@ -9,7 +9,9 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
 	"harborline/internal/sync/wants"
@@ -57,15 +59,15 @@ func (a *asking) tick() {
 	if !s.due(a.table.Next()) {
 		return
 	}
-	ready := a.table.Ask(s.n.now, a.sources(), s.blobs.absent > 0 && s.fresh.Overall(s.n.now).State.InProgress())
+	ready := a.table.Ask(s.n.now, a.sources(), s.Blobs.Absent > 0 && s.fresh.Overall(s.n.now).State.InProgress())
 	s.wakeAt(a.table.Next())
 	a.sendForItems(ready.Items)
 	for _, r := range ready.Blobs {
 		a.sendForBlobs(r)
 	}
 	for _, r := range ready.Recalled {
-		for _, e := range s.entries(r.IDs) {
-			r.To.skip(e.scope, []item.ID{e.id})
+		for _, e := range s.Entries(r.IDs) {
+			r.To.skip(e.Scope, []item.ID{e.ID})
 		}
 	}
 	for _, c := range ready.Silent {
@@ -91,7 +93,7 @@ func (a *asking) tick() {
 		s.restep()
 	}
 	if ready.Unsupplied {
-		s.blobs.planIn(retryEvery)
+		s.backfill.planIn(pace.RetryEvery)
 	}
 	if ready.Unread {
 		a.unread++
@@ -104,13 +106,13 @@ func (a *asking) tick() {
 }
 
 func (a *asking) sendForItems(requests []wants.Request[*channel]) {
-	var asks batches[*channel, item.ID]
+	var asks pace.Batches[*channel, item.ID]
 	for _, r := range requests {
 		for _, id := range r.IDs {
-			asks.add(cmp.Or(a.space.promiser(id), r.To), id)
+			asks.Add(cmp.Or(a.space.promiser(id), r.To), id)
 		}
 	}
-	asks.each(func(c *channel, ids []item.ID) { c.send(controlLane, &protocol.Want{MayBeBare: true, IDs: ids}) })
+	asks.Each(func(c *channel, ids []item.ID) { c.send(controlLane, &protocol.Want{MayBeBare: true, IDs: ids}) })
 }
 
 func (a *asking) sendForBlobs(r wants.Request[*channel]) {
@@ -132,7 +134,7 @@ func (a *asking) sources() (list []wants.Source[*channel]) {
 	primary, holders := s.routes.primary, a.table.Holders()
 	a.look()
 	for _, c := range s.channels {
-		if c != primary && (holders[c] || s.blobs.absent > 0 && c.suppliesBlobs()) {
+		if c != primary && (holders[c] || s.Blobs.Absent > 0 && c.suppliesBlobs()) {
 			list = append(list, a.describe(c))
 		}
 	}
@@ -168,9 +170,9 @@ func (c *channel) suppliesBlobs() bool {
 func (a *asking) describe(c *channel) wants.Source[*channel] {
 	s := a.space
 	src := wants.Source[*channel]{Peer: c, Well: c.link.well(), RoundTrip: c.link.liveness.distance(), Received: c.link.port.Received(),
-		Holds: func(id authority.ScopeID) bool { return c.shares(s.byScope[id].main) },
+		Holds: func(id authority.ScopeID) bool { return c.shares(s.ByScope[id].Main) },
 		Usual: c == s.routes.primary, Patience: a.patience(c), Binds: c.hintsBind(),
-		Delayed: c.theirs&protocol.Lagging != 0 || slices.ContainsFunc(s.sets, s.isPromised)}
+		Delayed: c.theirs&protocol.Lagging != 0 || slices.ContainsFunc(s.Sets, s.isPromised)}
 	switch {
 	case !c.suppliesBlobs():
 	case c.neighbourly():
@@ -179,7 +181,7 @@ func (a *asking) describe(c *channel) wants.Source[*channel] {
 		}
 		// It has not named these items, so their IDs are content. It might have to withhold a public one.
 		src.Holds = func(id authority.ScopeID) bool {
-			return id != s.id.Public() && c.shares(s.byScope[id].main) && c.view().Content(c.link.peer, id) == gate.Send
+			return id != s.id.Public() && c.shares(s.ByScope[id].Main) && c.view().Content(c.link.peer, id) == gate.Send
 		}
 	case c == s.routes.primary && c.feed.usesRelay():
 		src.Tier, src.Relay = tierPrimary, s.routes.liveSource()
@@ -226,7 +228,7 @@ func (c *channel) isBehind() bool {
 
 // awaitsFeed reports whether versions are known to be queued for this device. To compare now would bring them twice.
 func (a *asking) awaitsFeed(c *channel) bool {
-	return c == a.space.routes.primary && (c.isBehind() || a.table.HintedBy(c.link.n.now.Add(-markEvery), c))
+	return c == a.space.routes.primary && (c.isBehind() || a.table.HintedBy(c.link.n.now, c))
 }
 
 // hintsBind reports whether the other end is a host that this node counts on. Its hint stands
@@ -240,30 +242,33 @@ func (a *asking) overdueFrom(c *channel) bool { return c.hintsBind() && a.table.
 
 func (a *asking) onHint(c *channel, m *protocol.Hint) {
 	s := a.space
-	sc := s.byScope[m.Scope]
+	sc := s.ByScope[m.Scope]
 	switch {
-	case sc == nil || !c.shares(sc.main) || s.previews.covers(sc):
+	case sc == nil || !c.shares(sc.Main) || s.previews.covers(sc) && c != s.routes.primary: // The primary names items only once it has stopped previewing them.
 		return
 	case s.room.short():
-		sc.fresh.Refused = sc.fresh.Refused || len(s.entries(m.IDs)) < max(1, len(m.IDs))
+		sc.Fresh.Refused = sc.Fresh.Refused || len(s.Entries(m.IDs)) < max(1, len(m.IDs))
 		s.restep()
 		return
 	case len(m.IDs) == 0:
-		c.compare.onBulkHint(sc.main)
+		c.compare.onBulkHint(sc.Main)
+	case !c.host:
+		s.swarm.onNames(c, sc, m.IDs)
+		return
 	}
 	cutOff := s.host && c.host && !s.hearsAllHosts() // The usual way may be a link that is down, or was when the item was written.
 	for _, id := range m.IDs {
-		switch e := s.item(id); {
+		switch e := s.Item(id); {
 		case e != nil:
-			if c == s.routes.primary && !e.own() {
+			if c == s.routes.primary && !e.Own() {
 				a.table.Overtake(c, s.n.now)
 			}
 		case !a.table.Hint(s.n.now, id, c, c.host && c.theirs&protocol.Lagging != 0):
 			if c.host && s.host {
-				c.compare.setAside(sc.main)
+				c.compare.setAside(sc.Main)
 				return
 			}
-		case s.parked.byID[id] != nil:
+		case s.parked.has(id):
 			a.table.Parked(id)
 		case cutOff:
 			a.table.Need(s.n.now, id, c, time.Time{})
@@ -279,6 +284,13 @@ func (a *asking) moved(primary *channel) {
 	a.moving, a.movedUntil = true, a.space.wakeIn(primary.link.liveness.hedgeTime(feedOverlap))
 }
 
+// askForNamed asks at once for all that the primary has named, and that a failed carrier was to bring.
+// The answers are then ahead of the copies that the host is about to push to every reader of that carrier.
+func (a *asking) askForNamed(primary *channel) {
+	a.table.GiveUpOn(a.space.n.now, primary)
+	a.tick()
+}
+
 // leftCarrier sees to it that a host is asked again for the blobs that were to come by a relay. One that works may yet send them.
 func (a *asking) leftCarrier(host *channel, carrier identity.DeviceID, failed bool) {
 	switch s := a.space; {
@@ -292,40 +304,43 @@ func (a *asking) leftCarrier(host *channel, carrier identity.DeviceID, failed bo
 
 // need asks for an item that another waits for.
 func (a *asking) need(id item.ID, from *channel, until time.Time) {
+	if a.space.swarm.need(id, from) {
+		return
+	}
 	a.table.Need(a.space.n.now, id, from.feed.supplier(), until)
 	a.space.wakeAt(a.table.Next())
 }
 
 // stored is remove for an item that is here now. A peer that was given up on may be slow, and would fill the link with second copies.
 // So would the usual source, which may have a large item queued though nobody hinted at it.
-func (a *asking) stored(e *entry, from *channel) wants.Removed[*channel] {
+func (a *asking) stored(e *history.Entry, from *channel) wants.Removed[*channel] {
 	a.gains.note(e, from)
-	late := a.table.TakeAbandoned(e.id)
+	late := a.table.TakeAbandoned(e.ID)
 	if from != nil && from.feed.fromCarrier() {
-		a.table.Pass(e.id, a.space.routes.primary)
+		a.table.Pass(e.ID, a.space.routes.primary)
 	}
-	was := a.remove(e.id, e.scope, from)
+	was := a.remove(e.ID, e.Scope, from)
 	if from != nil && from.feed.fromCarrier() && !was.Hinted {
 		a.space.routes.expectMark()
 	}
-	if usual := a.space.routes.liveSource(); len(late)+len(was.Asked) > 0 && usual != nil && e.hasBlobs() && e.size > uplink.SmallWrite && !slices.Contains(late, usual) && !slices.Contains(was.Asked, usual) {
+	if usual := a.space.routes.liveSource(); len(late)+len(was.Asked) > 0 && usual != nil && e.HasBlobs() && e.Size > uplink.SmallWrite && !slices.Contains(late, usual) && !slices.Contains(was.Asked, usual) {
 		late = append(late, usual)
 	}
 	for _, c := range late {
 		if c != from {
-			c.skip(e.scope, []item.ID{e.id})
+			c.skip(e.Scope, []item.ID{e.ID})
 		}
 	}
 	return was
 }
 
 // remove ends the wait for an item, and returns what was known of it. It came on a channel, or with nil on none.
-func (a *asking) remove(id item.ID, sc *scope, from *channel) wants.Removed[*channel] {
+func (a *asking) remove(id item.ID, sc *history.Scope, from *channel) wants.Removed[*channel] {
 	was := a.table.Remove(id)
 	if was.Overdue {
 		a.space.restep()
 	}
-	if e := a.space.items[id]; e != nil && e.bare() { // Whoever has it queued should still send the blobs.
+	if e := a.space.Items[id]; e != nil && e.Bare() { // Whoever has it queued should still send the blobs.
 		return was
 	}
 	if usual := a.space.routes.liveSource(); was.Hinted && len(was.Asked) > 0 && usual != nil && !slices.Contains(was.Asked, usual) {

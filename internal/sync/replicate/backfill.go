@@ -6,95 +6,105 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/wants"
 )
 
-// This file says which blobs of bare items are wanted, and how urgently.
+// backfill says which blobs of bare items are wanted, and how urgently.
+type backfill struct {
+	space *space
+	// planAt is when to look for those that should be here, or zero.
+	planAt time.Time
+}
 
-func (e *entry) wanted() wants.Blobs {
-	return wants.Blobs{ID: e.id, Scope: e.scope.id, Size: int(e.size)}
+func wantedBlobs(e *history.Entry) wants.Blobs {
+	return wants.Blobs{ID: e.ID, Scope: e.Scope.ID, Size: int(e.Size)}
 }
 
 // want follows anything that may have left the space without blobs that it should hold.
-func (sb *spaceBlobs) want() { sb.planIn(compareSoon) }
+func (bf *backfill) want() { bf.planIn(pace.CompareSoon) }
 
-func (sb *spaceBlobs) planIn(d time.Duration) {
-	if sb.absent > 0 {
-		sb.planAt = earlier(sb.planAt, sb.space.wakeIn(d))
+func (bf *backfill) planIn(d time.Duration) {
+	if bf.space.Blobs.Absent > 0 {
+		bf.planAt = pace.Earlier(bf.planAt, bf.space.wakeIn(d))
 	}
 }
 
 // planNow follows the end of a listing, which the plan may have been waiting for.
-func (sb *spaceBlobs) planNow() {
-	if !sb.planAt.IsZero() {
-		sb.planIn(0)
+func (bf *backfill) planNow() {
+	if !bf.planAt.IsZero() {
+		bf.planIn(0)
 	}
 }
 
 // replan follows a change in which blobs the space should hold.
-func (sb *spaceBlobs) replan() {
-	sb.space.asking.table.Forget()
-	sb.want()
+func (bf *backfill) replan() {
+	bf.space.asking.table.Forget()
+	bf.want()
 }
 
 // tick adds the backlog to the table, once the primary has said what exists.
-func (sb *spaceBlobs) tick() {
-	s := sb.space
-	if !s.due(sb.planAt) {
+func (bf *backfill) tick() {
+	s := bf.space
+	if !s.due(bf.planAt) {
 		return
 	}
-	sb.planAt = time.Time{}
+	bf.planAt = time.Time{}
 	switch primary := s.routes.primary; {
-	case sb.absent == 0:
+	case bf.space.Blobs.Absent == 0:
 	case s.room.short() || !slices.ContainsFunc(s.channels, (*channel).suppliesBlobs):
-		sb.planIn(retryEvery)
-	case primary != nil && primary.compare.listing() || s.asking.table.Planned() >= backlogPage:
-		sb.planIn(compareSoon)
+		bf.planIn(pace.RetryEvery)
+	case primary != nil && primary.compare.listing() || s.asking.table.Planned() >= pace.BacklogPage:
+		bf.planIn(pace.CompareSoon)
 	default:
-		sb.announceNewest()
-		list, more := sb.missing()
+		bf.announceNewest()
+		list, more := bf.missing()
 		if s.asking.table.Plan(s.n.now, list); more {
-			sb.planIn(planGap)
+			bf.planIn(planGap)
 		}
 	}
 }
 
 // announceNewest has the observer look at the latest of the versions that have their own blobs, and may lack others.
-func (sb *spaceBlobs) announceNewest() {
-	var heads []*entry
-	for _, sc := range sb.space.scopes {
-		for _, d := range sc.documents {
-			if d.lacksBlobs() && len(d.heads) > 0 && !d.heads[0].bare() {
-				heads = append(heads, d.heads[0])
+func (bf *backfill) announceNewest() {
+	var heads []*history.Entry
+	for _, sc := range bf.space.Scopes {
+		for _, d := range sc.Documents {
+			if d.LacksBlobs() && len(d.Heads) > 0 && !d.Heads[0].Bare() {
+				heads = append(heads, d.Heads[0])
 			}
 		}
 	}
-	slices.SortStableFunc(heads, func(a, b *entry) int { return cmp.Compare(a.age(), b.age()) })
+	slices.SortStableFunc(heads, func(a, b *history.Entry) int { return cmp.Compare(a.Age(), b.Age()) })
 	for _, e := range heads[:min(len(heads), newestDocuments)] {
-		e.announceLacking(false)
+		e.AnnounceLacking(false)
 	}
 }
 
 // listed follows the arrival of an item without its blobs. With coming set, those follow unasked.
-func (sb *spaceBlobs) listed(e *entry, live, coming bool) {
-	if s, blobs := sb.space, e.wanted(); coming && e.bare() && !e.erased && e.doc.lacksBlobs() {
+func (bf *backfill) listed(e *history.Entry, live, coming bool) {
+	if s, blobs := bf.space, wantedBlobs(e); coming && e.Bare() && !e.Erased && e.Doc.LacksBlobs() {
 		blobs.Coming = true
 		s.asking.table.Want(s.n.now, blobs, wants.Live)
 	}
-	if !live && !sb.space.routes.missedInFailover(e) || !sb.hurry([]*entry{e}, wants.Live) {
-		sb.want()
+	if !live && !bf.space.routes.missedInFailover(e) || !bf.hurry([]*history.Entry{e}, wants.Live) {
+		bf.want()
 	}
 }
 
 // hurry wants the blobs that a new version needs, and reports whether this device is to hold any of them.
-func (sb *spaceBlobs) hurry(list []*entry, urgency wants.Urgency) (some bool) {
-	s := sb.space
+func (bf *backfill) hurry(list []*history.Entry, urgency wants.Urgency) (some bool) {
+	s := bf.space
 	for _, e := range list {
-		if e.bare() && !e.erased && e.doc.lacksBlobs() {
-			s.asking.table.Want(s.n.now, e.wanted(), urgency)
+		if e.Bare() && !e.Erased && e.Doc.LacksBlobs() {
+			s.asking.table.Want(s.n.now, wantedBlobs(e), urgency)
 			some = true
 		}
 	}
@@ -103,68 +113,63 @@ func (sb *spaceBlobs) hurry(list []*entry, urgency wants.Urgency) (some bool) {
 }
 
 // demand asks for blobs that a reader waits for.
-func (sb *spaceBlobs) demand(list []*entry) {
-	s := sb.space
-	list = slices.DeleteFunc(list, func(e *entry) bool { return !e.bare() || !e.scope.held || e.demanded() })
+func (bf *backfill) demand(list []*history.Entry) {
+	s := bf.space
+	list = slices.DeleteFunc(list, func(e *history.Entry) bool { return !e.Bare() || !e.Scope.Held || isDemanded(e) })
 	if len(list) == 0 {
 		return
 	}
 	s.n.Budget.spare(list, s.n.now)
 	for _, e := range list {
-		s.asking.table.Want(s.n.now, e.wanted(), wants.Read)
+		s.asking.table.Want(s.n.now, wantedBlobs(e), wants.Read)
 	}
 	s.asking.tick()
 }
 
-func (e *entry) demanded() bool { return e.scope.s.asking.table.Urgency(e.id) == wants.Read }
+func isDemanded(e *history.Entry) bool {
+	return spaceOf(e.Scope.Space).asking.table.Urgency(e.ID) == wants.Read
+}
 
 // came follows the arrival of an item's blobs on a channel.
-func (sb *spaceBlobs) came(e *entry, from *channel) {
-	s := sb.space
-	if e.bare() {
+func (bf *backfill) came(e *history.Entry, from *channel) {
+	s := bf.space
+	if e.Bare() {
 		return
 	}
 	if from != nil && from.neighbourly() {
-		s.n.stats.BytesBorrowed += uint64(e.size)
+		s.n.stats.BytesBorrowed += uint64(e.Size)
 	}
-	lapsed := s.asking.table.Lapsed(e.id)
-	urgency, asked := s.asking.table.Came(s.n.now, e.id)
+	lapsed := s.asking.table.Lapsed(e.ID)
+	urgency, asked := s.asking.table.Came(s.n.now, e.ID)
 	for _, c := range lapsed {
 		if c != from && c != asked {
-			c.skip(e.scope, []item.ID{e.id})
+			c.skip(e.Scope, []item.ID{e.ID})
 		}
 	}
 	if asked != nil && (from == nil || asked != from && asked != from.feed.supplier()) {
-		asked.skip(e.scope, []item.ID{e.id})
+		asked.skip(e.Scope, []item.ID{e.ID})
 	}
 	if usual := s.routes.liveSource(); usual != nil && usual != from && usual != asked && (s.asking.trailing || s.routes.primary.isBehind()) {
-		usual.skip(e.scope, []item.ID{e.id}) // Its feed may have yet to get there.
+		usual.skip(e.Scope, []item.ID{e.ID}) // Its feed may have yet to get there.
 	}
 	if urgency == wants.Read {
 		s.n.fetches.changed.fire()
 	}
-	if d := e.doc; d != nil && len(d.heads) > 0 && (urgency != wants.Backlog || d.heads[0] == e) { // They may say where the rest of it is.
-		d.heads[0].announceLacking(urgency >= wants.Live)
+	if d := e.Doc; d != nil && len(d.Heads) > 0 && (urgency != wants.Backlog || d.Heads[0] == e) { // They may say where the rest of it is.
+		d.Heads[0].AnnounceLacking(urgency >= wants.Live)
 	}
 	s.wakeAt(s.asking.table.Next())
 }
 
 // cameAnew follows the storing of an item that was not here. Its blobs may have been wanted before its scope was lost.
-func (sb *spaceBlobs) cameAnew(e *entry, from *channel) {
-	if sb.space.asking.table.WantsBlobs(e.id) {
-		sb.came(e, from)
-	}
-}
-
-// announceLacking has the observer find the blobs that a version keeps of earlier ones. Which they are is sealed.
-func (e *entry) announceLacking(live bool) {
-	if s := e.scope.s; e.kind == item.Version && e.depth > 0 && e.doc.lacksBlobs() && e.scope.everReadable {
-		s.n.emit(Event{Kind: BlobsLacking, Space: s.id, Scope: e.scope.id, Resource: e.doc.id, Version: e.id, Live: live})
+func (bf *backfill) cameAnew(e *history.Entry, from *channel) {
+	if bf.space.asking.table.WantsBlobs(e.ID) {
+		bf.came(e, from)
 	}
 }
 
 // Hurry answers BlobsLacking with some items that the version reads from. Those that this device is to hold go ahead of its history.
-func (rd *Reader) Hurry(lacking Event, list []item.ID) {
+func (rd *Reader) Hurry(lacking observe.Event, list []item.ID) {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
@@ -173,105 +178,102 @@ func (rd *Reader) Hurry(lacking Event, list []item.ID) {
 		urgency = wants.Live
 	}
 	if s := n.spaces[lacking.Space]; s != nil {
-		s.blobs.hurry(s.entries(list), urgency)
+		s.backfill.hurry(s.Entries(list), urgency)
 	}
 }
 
-func (sb *spaceBlobs) onNoBlobs(c *channel, m *protocol.NoBlobs) {
-	s := sb.space
+func (bf *backfill) onNoBlobs(c *channel, m *protocol.NoBlobs) {
+	s := bf.space
 	s.asking.table.Refused(s.n.now, c, m.IDs)
 	s.wakeAt(s.asking.table.Next())
 }
 
 // missing returns the bare items whose blobs should be here: those of current versions first, and the newest first.
 // Of archived ones it has the next few pages, and more is set if there are any.
-func (sb *spaceBlobs) missing() (blobs []wants.Blobs, more bool) {
-	var list []*entry
-	sb.space.n.Budget.planIfDue()
-	for _, sc := range sb.space.scopes {
-		for _, d := range sc.documents {
-			if d.lacksBlobs() {
-				list = append(list, d.itemsWithBlobs((*entry).bare)...)
+func (bf *backfill) missing() (blobs []wants.Blobs, more bool) {
+	var list []*history.Entry
+	bf.space.n.Budget.planIfDue()
+	for _, sc := range bf.space.Scopes {
+		for _, d := range sc.Documents {
+			if d.LacksBlobs() {
+				list = append(list, d.ItemsWithBlobs((*history.Entry).Bare)...)
 			}
 		}
 	}
-	for _, sc := range sb.space.scopes {
-		if sc.past != nil && len(list) < 2*backlogPage {
-			old, some := sc.bareArchived()
+	for _, sc := range bf.space.Scopes {
+		if sc.Past != nil && len(list) < 2*pace.BacklogPage {
+			old, some := sc.BareArchived()
 			list, more = append(list, old...), more || some
 		}
 	}
-	slices.SortFunc(list, func(a, b *entry) int {
-		return cmp.Or(a.lateness()-b.lateness(), cmp.Compare(a.age(), b.age()), bySeq(a, b))
+	slices.SortFunc(list, func(a, b *history.Entry) int {
+		return cmp.Or(a.Lateness()-b.Lateness(), cmp.Compare(a.Age(), b.Age()), history.BySeq(a, b))
 	})
-	if len(sb.space.asking.neighbours.called) > 0 {
-		scatter(list, sb.space.n.self)
+	if len(bf.space.asking.neighbours.called) > 0 {
+		scatter(list, bf.space.n.self)
 	}
 	for _, e := range list {
-		blobs = append(blobs, e.wanted())
+		blobs = append(blobs, wantedBlobs(e))
 	}
 	return blobs, more
 }
 
 // scatter gives a device its own order of the documents, within stretches of a backlog that grow fourfold.
 // Neighbours that lack the same then fetch different things, and have something for each other.
-func scatter(list []*entry, self identity.DeviceID) {
+func scatter(list []*history.Entry, self identity.DeviceID) {
 	const inOrder = 16
-	place := func(e *entry) uint64 {
-		return (binary.BigEndian.Uint64(e.doc.id[:]) ^ binary.BigEndian.Uint64(self[:])) * (binary.BigEndian.Uint64(self[8:]) | 1)
+	place := func(e *history.Entry) uint64 {
+		return (binary.BigEndian.Uint64(e.Doc.ID[:]) ^ binary.BigEndian.Uint64(self[:])) * (binary.BigEndian.Uint64(self[8:]) | 1)
 	}
 	for from := inOrder; from < len(list); from *= 4 {
-		slices.SortStableFunc(list[from:min(4*from, len(list))], func(a, b *entry) int {
-			return cmp.Or(a.lateness()-b.lateness(), cmp.Compare(place(a), place(b)))
+		slices.SortStableFunc(list[from:min(4*from, len(list))], func(a, b *history.Entry) int {
+			return cmp.Or(a.Lateness()-b.Lateness(), cmp.Compare(place(a), place(b)))
 		})
 	}
 }
 
-// age counts the items that the scope has gained since a write, by its author's word. A part is as old as its version.
-func (e *entry) age() uint64 {
-	if e.kind != item.Version && !e.archived {
-		if at, _ := slices.BinarySearchFunc(e.doc.versions, e, bySeq); at < len(e.doc.versions) {
-			e = e.doc.versions[at]
-		}
+// borrow stores the blobs of a bare item.
+func (bf *backfill) borrow(e *history.Entry, m *protocol.Item, from *channel) error {
+	s := bf.space
+	n := s.n
+	if len(n.disk.unwritten) > 0 || !s.room.fits(len(m.Payload)) {
+		return ErrNoRoom
 	}
-	total := uint64(e.scope.main.digest.Len())
-	return total - min(total, e.rank)
+	ref, err := n.disk.append(flat.AppendKey(layout.Meta(layout.TagBlobs, s.id, 32), e.ID), m.Payload)
+	if err != nil {
+		return err
+	}
+	e.Hold(layout.Borrowed, ref)
+	n.disk.lastRepair = ref
+	n.audit(observe.Audit{Kind: observe.AuditItem, Space: s.id, Scope: e.Scope.ID, ID: e.ID, Item: m.Item, Peer: from.link.peer, Ref: ref})
+	e.AnnounceBlobs()
+	bf.came(e, from)
+	s.asking.gains.note(e, from)
+	n.Budget.grew()
+	if (s.host || s.n.cfg.Community) && s.Blobs.Absent == 0 {
+		s.wakeChannels()
+	}
+	return nil
 }
 
-// lacksBlobs reports whether some of the document's blobs should be here and are not.
-func (d *document) lacksBlobs() bool { return d.blobs.absent > 0 && d.scope.held && !d.blobs.shunned }
-
-// lateness is 0 for blobs that were written with a current version, and 1 for history.
-// Which older blobs a version reuses is sealed, so the observer names those.
-func (e *entry) lateness() int {
-	if v := e.doc.versions; !e.archived && (len(v) < 2 || e.seq > v[len(v)-2].seq || slices.Contains(e.doc.heads, e)) {
-		return 0
-	}
-	return 1
+// borrows reports whether the blobs of a new item are stored apart from it, so that they can be dropped.
+func (bf *backfill) borrows(from *channel) bool {
+	return bf.space.n.Budget.light && !bf.space.host && from != nil && from.host
 }
 
-// readAhead returns an item, and the parts that were written after it for the same version.
-func (e *entry) readAhead() []*entry {
-	list, d := []*entry{e}, e.doc
-	if e.kind != item.Part {
-		return list
-	} else if e.archived {
-		page, _ := e.scope.entriesFrom(e.seq+1, span{e.seq + 1, e.seq + readAheadParts - 1})
-		for _, next := range page {
-			if next.seq >= e.seq+readAheadParts || next.doc == d && next.kind != item.Part {
-				break
-			} else if next.doc == d {
-				list = append(list, next)
-			}
-		}
-		return list
+// kept follows the storing of an item. With lent set its blobs have come too, and are yet to be stored.
+func (bf *backfill) kept(e *history.Entry, m *protocol.Item, from *channel, lent, live bool) {
+	if lent && bf.borrow(e, m, from) != nil {
+		bf.want()
 	}
-	at, _ := slices.BinarySearchFunc(d.blobs.parts, e, bySeq)
-	version, _ := slices.BinarySearchFunc(d.versions, e, bySeq)
-	for _, part := range d.blobs.parts[at+1 : min(at+readAheadParts, len(d.blobs.parts))] {
-		if version == len(d.versions) || part.seq < d.versions[version].seq {
-			list = append(list, part)
-		}
+	if e.Kind == item.Version && (from == nil || live) {
+		useDocument(e.Doc)
 	}
-	return list
+	bf.space.n.Budget.grew()
+	if m.Flags&protocol.Bare != 0 {
+		bf.listed(e, live, m.Flags&protocol.Live != 0)
+	}
+	if live {
+		e.AnnounceLacking(true)
+	}
 }

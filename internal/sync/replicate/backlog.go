@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/sync/digest"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -17,20 +20,20 @@ type backlog struct {
 	channel    *channel
 	shortfalls []*shortfall
 	// blobs have been asked for, in this order. owed has those that are still to be sent.
-	blobs []*entry
-	owed  map[*entry]bool
+	blobs []*history.Entry
+	owed  map[*history.Entry]bool
 }
 
 // shortfall is what comparing one set has found the other end to lack.
 type shortfall struct {
-	set   *itemSet
-	named map[*entry]bool
+	set   *history.ItemSet
+	named map[*history.Entry]bool
 	gaps  []gap
 	// underWay were on their way when the comparison ended. They may have left the queue before their page's turn comes.
-	underWay map[*entry]bool
+	underWay map[*history.Entry]bool
 	// sorted has the named items in order of need. It is nil if there is too much to sort,
 	// and the scope's items are then gone through in their own order, from the seq next on.
-	sorted  []*entry
+	sorted  []*history.Entry
 	next    uint64
 	archive archiveScan
 	// large is set if blobs would hold up the listing for long.
@@ -62,35 +65,35 @@ type gap struct {
 }
 
 // add notes what one step of a comparison has found, and reports whether the total is within bounds.
-func (f *shortfall) add(sc *scope, found digest.Lacks) bool {
+func (f *shortfall) add(sc *history.Scope, found digest.Lacks) bool {
 	for _, id := range found.IDs {
-		if e := sc.s.item(id); e != nil {
-			put(&f.named, e, true)
+		if e := sc.Space.Item(id); e != nil {
+			collect.Put(&f.named, e, true)
 		}
 	}
 	for _, g := range found.Gaps {
-		f.gaps = append(f.gaps, gap{Gap: g, to: sc.seq})
+		f.gaps = append(f.gaps, gap{Gap: g, to: sc.Seq})
 	}
 	return len(f.gaps) <= maxGaps
 }
 
 // noteSent follows the sending of a bulk item. If it went behind this node's probe, the answer will call it lacking.
-func (b *backlog) noteSent(e *entry) {
+func (b *backlog) noteSent(e *history.Entry) {
 	if b.channel.neighbourly() {
 		b.channel.noteLent(e)
 	}
-	if sets, slot := b.channel.compare.sets, e.set().slot; slot < len(sets) && sets[slot].probed {
-		put(&sets[slot].lacks.underWay, e, true)
+	if sets, slot := b.channel.compare.sets, e.Set().Slot; slot < len(sets) && sets[slot].probed {
+		collect.Put(&sets[slot].findings().underWay, e, true)
 	}
 }
 
 // conclude ends this side of a comparison: it sends what the other end lacks, and a Compared behind it.
 // A comparison that ends while the last one's findings are being sent is merged with it.
-func (b *backlog) conclude(set *itemSet, ask bool, doubts protocol.Doubts) {
+func (b *backlog) conclude(set *history.ItemSet, ask bool, doubts protocol.Doubts) {
 	c := b.channel
-	v := &c.compare.sets[set.slot]
-	f := new(shortfall)
-	*f, v.lacks = v.lacks, shortfall{}
+	v := &c.compare.sets[set.Slot]
+	f := v.findings()
+	v.lacks = nil
 	f.set, f.ask, f.doubts, f.since = set, ask, doubts, c.link.n.now
 	for i := range f.gaps {
 		f.gaps[i].found = 1
@@ -100,17 +103,17 @@ func (b *backlog) conclude(set *itemSet, ask bool, doubts protocol.Doubts) {
 		f.absorb(b.shortfalls[i])
 		b.shortfalls = slices.Delete(b.shortfalls, i, i+1)
 	}
-	if len(f.gaps) > maxGaps || len(c.queue.lanes[bulkLane]) > maxQueuedBulk+2*(len(c.space.items)+c.space.archived) { // It asks and never reads.
+	if len(f.gaps) > maxGaps || len(c.queue.lanes[bulkLane]) > maxQueuedBulk+2*(len(c.space.Items)+c.space.Archived) { // It asks and never reads.
 		c.link.port.Close()
 		return
 	}
-	if f.large = len(f.gaps) > 0 || len(f.named) > maxSorted; !f.large {
-		f.sorted = slices.AppendSeq([]*entry{}, maps.Keys(f.named))
+	if f.large = len(f.gaps) > 0 || len(f.named) > history.MaxSorted; !f.large {
+		f.sorted = slices.AppendSeq([]*history.Entry{}, maps.Keys(f.named))
 		slices.SortFunc(f.sorted, forCatchUp)
 		var size int64
 		for _, e := range f.sorted {
-			if e.worthListing() {
-				size += e.blobSize()
+			if e.WorthListing() {
+				size += e.BlobSize()
 			}
 		}
 		f.large = size > smallCatchUp
@@ -126,7 +129,7 @@ func (b *backlog) conclude(set *itemSet, ask bool, doubts protocol.Doubts) {
 		b.preview(f)
 	}
 	b.shortfalls = append(b.shortfalls, f)
-	if f.preview == nil && (len(c.queue.lanes[bulkLane]) < backlogPage || len(f.named)+len(f.gaps) == 0) {
+	if f.preview == nil && (len(c.queue.lanes[bulkLane]) < pace.BacklogPage || len(f.named)+len(f.gaps) == 0) {
 		b.queueItems(f)
 	}
 	c.wake()
@@ -156,20 +159,15 @@ func (f *shortfall) absorb(old *shortfall) {
 	f.ask, f.since = f.ask || old.ask, old.since
 }
 
-// worthListing reports whether an item is much smaller without its blobs.
-func (e *entry) worthListing() bool {
-	return e.blobSize() > 2*int64(e.rawSize) && e.kind != item.Salvage
-}
-
 // page returns the next items to send, and reports whether they are the last.
-func (f *shortfall) page() (list []*entry, last bool) {
+func (f *shortfall) page() (list []*history.Entry, last bool) {
 	if f.sorted != nil {
 		n := 0
 		for bytes := 0; n < len(f.sorted) && !f.pageIsFull(n, bytes); n++ {
 			bytes += f.sizeOf(f.sorted[n])
 		}
 		list, f.sorted = f.sorted[:n], f.sorted[n:]
-		list, last = slices.DeleteFunc(list, func(e *entry) bool { return !f.named[e] }), len(f.sorted) == 0 // Some may have gone ahead.
+		list, last = slices.DeleteFunc(list, func(e *history.Entry) bool { return !f.named[e] }), len(f.sorted) == 0 // Some may have gone ahead.
 	} else {
 		list, last = f.scan()
 	}
@@ -179,11 +177,11 @@ func (f *shortfall) page() (list []*entry, last bool) {
 	return list, last
 }
 
-func (f *shortfall) scan() (list []*entry, last bool) {
+func (f *shortfall) scan() (list []*history.Entry, last bool) {
 	entries, rest := f.unscanned()
-	list, seen := f.takeAhead(entries, func(*entry) bool { return true })
+	list, seen := f.takeAhead(entries, func(*history.Entry) bool { return true })
 	if seen > 0 {
-		f.next = entries[seen-1].seq + 1
+		f.next = entries[seen-1].Seq + 1
 	}
 	if seen == len(entries) {
 		f.next = max(f.next, rest)
@@ -192,8 +190,8 @@ func (f *shortfall) scan() (list []*entry, last bool) {
 }
 
 // takeAhead takes a page of the wanted items that are owed from the start of a list, and returns how many it looked at.
-func (f *shortfall) takeAhead(list []*entry, wanted func(*entry) bool) (page []*entry, seen int) {
-	for bytes := 0; seen < len(list) && !f.pageIsFull(len(page), bytes) && seen*f.cost() < scanPage; seen++ {
+func (f *shortfall) takeAhead(list []*history.Entry, wanted func(*history.Entry) bool) (page []*history.Entry, seen int) {
+	for bytes := 0; seen < len(list) && !f.pageIsFull(len(page), bytes) && seen*f.cost() < pace.ScanPage; seen++ {
 		if e := list[seen]; f.owes(e) && wanted(e) {
 			page, bytes = append(page, e), bytes+f.sizeOf(e)
 			delete(f.named, e)
@@ -203,38 +201,38 @@ func (f *shortfall) takeAhead(list []*entry, wanted func(*entry) bool) (page []*
 }
 
 // sizeOf is what an item takes in a page.
-func (f *shortfall) sizeOf(e *entry) int {
+func (f *shortfall) sizeOf(e *history.Entry) int {
 	if f.whole {
-		return int(e.size)
+		return int(e.Size)
 	}
-	return e.listedSize()
+	return e.ListedSize()
 }
 
 // pageIsFull keeps pages short beside a preview, whose changes wait for the lane to empty.
 func (f *shortfall) pageIsFull(items, bytes int) bool {
-	return items >= backlogPage || f.whole && bytes >= batchBytes || f.preview != nil && (bytes >= previewPage || items > 0 && f.set.scope.s.n.cfg.AlwaysPreview)
+	return items >= pace.BacklogPage || f.whole && bytes >= batchBytes || f.preview != nil && (bytes >= previewPage || items > 0 && spaceOf(f.set.In.Space).n.cfg.AlwaysPreview)
 }
 
-// cost is that of one call of owes, in the units of scanPage.
+// cost is that of one call of owes, in the units of ScanPage.
 func (f *shortfall) cost() int { return 1 + len(f.gaps)/8 }
 
 // owes reports whether an item has yet to be sent.
-func (f *shortfall) owes(e *entry) bool {
-	return e.set() == f.set && e.seq >= f.next && (f.named[e] || f.inGap(e))
+func (f *shortfall) owes(e *history.Entry) bool {
+	return e.Set() == f.set && e.Seq >= f.next && (f.named[e] || f.inGap(e))
 }
 
-func (f *shortfall) inGap(e *entry) bool {
-	sent := f.sent[e.id]
-	if e.doc != nil {
-		sent = f.sent[e.doc.id]
+func (f *shortfall) inGap(e *history.Entry) bool {
+	sent := f.sent[e.ID]
+	if e.Doc != nil {
+		sent = f.sent[e.Doc.ID]
 	}
 	return slices.ContainsFunc(f.gaps, func(g gap) bool {
-		return sent < g.found && g.from <= e.seq && e.seq <= g.to && g.Has(e.rank, e.id)
+		return sent < g.found && g.from <= e.Seq && e.Seq <= g.to && g.Has(e.Rank, e.ID)
 	})
 }
 
 // markSent takes an item that belongs to no document, or all of a document, out of the gaps that are known so far.
-func (f *shortfall) markSent(id [32]byte) { put(&f.sent, id, f.merged) }
+func (f *shortfall) markSent(id [32]byte) { collect.Put(&f.sent, id, f.merged) }
 
 // refill refills the bulk lane if it has run empty.
 func (b *backlog) refill() {
@@ -276,7 +274,7 @@ func (b *backlog) quick(f *shortfall) bool {
 func (b *backlog) queueItems(f *shortfall) {
 	c := b.channel
 	if !c.shares(f.set) {
-		b.shortfalls = remove(b.shortfalls, f)
+		b.shortfalls = collect.Remove(b.shortfalls, f)
 		return
 	}
 	if f.preview == nil && f.quickBytes > 0 && !f.slowed && !b.quick(f) { // The link was near, but not fast enough.
@@ -292,32 +290,38 @@ func (b *backlog) queueItems(f *shortfall) {
 	page, last := f.page()
 	for _, e := range page {
 		if f.whole {
-			f.quickBytes += int(e.size)
+			f.quickBytes += int(e.Size)
 		}
 	}
 	if last && f.preview != nil { // No more changes are described, so these are what the device waits for.
 		f.preview, f.since = nil, c.link.n.now
 	}
 	if b.queuePage(f, page, true); last {
-		b.shortfalls = remove(b.shortfalls, f)
-		outdated := f.doubts.Sender < c.compare.sets[f.set.slot].withheldAt
+		b.shortfalls = collect.Remove(b.shortfalls, f)
+		outdated := f.doubts.Sender < c.compare.sets[f.set.Slot].withheldAt
 		c.send(bulkLane, &protocol.Compared{Set: f.set.Set, Ask: f.ask, Outdated: outdated, Doubts: f.doubts})
 	}
 }
 
 // queuePage queues items of a shortfall. Beside a preview, nobody waits for those that are history.
-func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
+func (b *backlog) queuePage(f *shortfall, page []*history.Entry, isHistory bool) {
 	c := b.channel
 	s := c.space
-	var list []*entry
+	var list []*history.Entry
 	for _, e := range page {
 		if !f.underWay[e] {
 			list = append(list, e)
 		}
-		if e.kind == item.Epoch && !c.host {
-			list = append(list, s.envelopesFor(e, c.link.peer)...)
+		if e.Kind == item.Epoch && !c.host {
+			list = append(list, s.EnvelopesFor(e, c.link.peer)...)
 		}
 	}
+	list, names := s.swarm.nameRecent(c, f.set.In, list)
+	defer func() {
+		for batch := range slices.Chunk(names, protocol.MaxIDs) {
+			c.send(bulkLane, &protocol.Hint{Scope: f.set.Scope, IDs: batch})
+		}
+	}()
 	before := len(c.queue.lanes[bulkLane])
 	c.queue.addStored(bulkLane, list, protocol.Bulk|protocol.Repair)
 	c.queue.announce(c.queue.lanes[bulkLane][before:])
@@ -325,7 +329,7 @@ func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
 	for _, o := range c.queue.lanes[bulkLane][before:] {
 		o.queuedAt, o.listable = f.since, true
 		if f.preview != nil {
-			o.queuedAt, o.history = c.link.n.now, history
+			o.queuedAt, o.history = c.link.n.now, isHistory
 		}
 		if (f.large && !f.whole || light) && c.mayList(o) || c.leavesToRelay(o) {
 			c.list(o)
@@ -338,14 +342,14 @@ func (b *backlog) queueBlobs() (size int) {
 	for ; len(b.blobs) > 0 && size < batchBytes; b.blobs = b.blobs[1:] {
 		if e := b.blobs[0]; b.owed[e] {
 			delete(b.owed, e)
-			size += int(e.size)
+			size += int(e.Size)
 			b.channel.queue.add(bulkLane, blobsOf(e))
 		}
 	}
 	return size
 }
 
-func blobsOf(e *entry) *outgoing {
+func blobsOf(e *history.Entry) *outgoing {
 	return &outgoing{entry: e, flags: protocol.Bulk | protocol.Repair, backfill: true}
 }
 
@@ -361,8 +365,8 @@ func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 		m.Priority = protocol.Later
 	}
 	for _, id := range c.queue.unqueued(m.IDs, m.Priority) {
-		switch e := c.space.item(id); {
-		case e == nil || !c.shares(e.set()) && (!c.withRelay() || !c.feed.takesFeed() || !c.carries(e)) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
+		switch e := c.space.Item(id); {
+		case e == nil || !c.shares(e.Set()) && (!c.withRelay() || !c.feed.takesFeed() || !c.carries(e)) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
 			refused = append(refused, id)
 		case relay != nil && c.carries(e):
 			delete(b.owed, e)
@@ -372,7 +376,7 @@ func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 			delete(b.owed, e)
 			c.queue.add(storedLane, blobsOf(e))
 		case !b.owed[e]:
-			put(&b.owed, e, true)
+			collect.Put(&b.owed, e, true)
 			b.blobs = append(b.blobs, e)
 		}
 	}
@@ -418,7 +422,7 @@ func (q *sendQueue) unqueued(ids []item.ID, priority protocol.Priority) []item.I
 // id returns that of a queued item, or zero.
 func (o *outgoing) id() item.ID {
 	if o.entry != nil {
-		return o.entry.id
+		return o.entry.ID
 	} else if it := o.item(); it != nil {
 		return it.ID
 	}
@@ -430,12 +434,12 @@ func (o *outgoing) withoutBlobs() bool { return o.flags&protocol.Bare != 0 }
 
 // gone reports whether a queued item can no longer be read from the store.
 func (o *outgoing) gone() bool {
-	return o.entry.damaged || o.entry.stub || o.entry.bare() || o.entry.erased && (!o.remnant || !o.entry.isRemnant())
+	return o.entry.Damaged || o.entry.Stub || o.entry.Bare() || o.entry.Erased && (!o.remnant || !o.entry.IsRemnant())
 }
 
-func (o *outgoing) location() location {
-	at := o.entry.location()
-	at.bare = at.bare || o.withoutBlobs()
+func (o *outgoing) location() history.Location {
+	at := o.entry.Location()
+	at.Bare = at.Bare || o.withoutBlobs()
 	return at
 }
 
@@ -446,7 +450,7 @@ func (b *backlog) owes() bool {
 }
 
 // listsOnly reports whether the other end is a light device, which gets an import by comparing, and so without the blobs.
-func (b *backlog) listsOnly(e *entry, flags protocol.ItemFlags) bool {
+func (b *backlog) listsOnly(e *history.Entry, flags protocol.ItemFlags) bool {
 	c := b.channel
-	return flags&protocol.Bulk != 0 && e != nil && e.doc != nil && c.space.host && !c.host && c.theirs&protocol.Light != 0
+	return flags&protocol.Bulk != 0 && e != nil && e.Doc != nil && c.space.host && !c.host && c.theirs&protocol.Light != 0
 }

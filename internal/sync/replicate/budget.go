@@ -8,8 +8,13 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/base/flat"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 )
@@ -26,18 +31,16 @@ type Budget struct {
 	node *Node
 	// limit is zero if there is none.
 	limit int64
-	// absent is the size of the blobs that are not here.
-	absent int64
-	light  bool
+	light bool
 	// planAt is when to choose again what to hold, or zero, and planned when that was last done.
 	planAt, planned time.Time
 	// uses counts the uses of documents.
 	uses uint64
 	// spared were demanded a moment ago, and stay until they can have been read.
-	spared      []*entry
+	spared      []*history.Entry
 	sparedUntil time.Time
 	// leaving wait for the hosts' word.
-	leaving map[*entry]bool
+	leaving map[*history.Entry]bool
 	// kept are the scopes whose documents are all held whole.
 	kept map[keptScope]bool
 }
@@ -64,16 +67,16 @@ func (b *Budget) setLimit(limit int64) {
 
 // grew follows a change in the budget, or in what counts against it.
 func (b *Budget) grew() {
-	if light := b.limit > 0 && b.node.bytes+b.absent > b.limit; light != b.light {
+	if light := b.limit > 0 && b.node.history.Bytes+b.node.history.Absent > b.limit; light != b.light {
 		b.light, b.leaving = light, nil
 		for _, s := range b.node.order {
-			for _, sc := range s.scopes {
-				for _, d := range sc.documents {
-					d.blobs.shunned = false
-					d.announceEarly()
+			for _, sc := range s.Scopes {
+				for _, d := range sc.Documents {
+					d.Blobs.Shunned = false
+					d.AnnounceEarly()
 				}
 			}
-			s.blobs.replan()
+			s.backfill.replan()
 			s.wakeChannels()
 		}
 	}
@@ -81,62 +84,42 @@ func (b *Budget) grew() {
 }
 
 // roomy reports whether the device has room for several hosts' unasked blobs. One without a limit has yet to learn of its disk.
-func (b *Budget) roomy() bool { return b.limit-b.node.bytes-b.absent > 4*maxQuickBytes }
-
-// announceEarly tells the observer of a document whose blobs it is no longer to wait for.
-func (d *document) announceEarly() {
-	some := false
-	for _, e := range d.versions {
-		some, e.early = some || e.early, false
-	}
-	if some {
-		d.announceChange()
-	}
+func (b *Budget) roomy() bool {
+	return b.limit-b.node.history.Bytes-b.node.history.Absent > 4*maxQuickBytes
 }
 
 func (b *Budget) planSoon() {
 	if b.light {
-		b.planAt = earlier(b.planAt, later(b.node.now, b.planned.Add(planGap)))
+		b.planAt = pace.Earlier(b.planAt, pace.Later(b.node.now, b.planned.Add(planGap)))
 		b.node.wakeAt(b.planAt)
 	}
 }
 
-func (b *Budget) spare(list []*entry, now time.Time) {
-	b.spared = append(b.spared[max(0, len(b.spared)-2*readAheadParts):], list...)
+func (b *Budget) spare(list []*history.Entry, now time.Time) {
+	b.spared = append(b.spared[max(0, len(b.spared)-2*history.ReadAheadParts):], list...)
 	b.sparedUntil = now.Add(parkFor)
 }
 
-// use makes the document the most recent.
-func (d *document) use() {
-	n := d.scope.s.n
-	if d.blobs.used == 0 || d.blobs.used != n.Budget.uses {
+// useDocument makes the document the most recent.
+func useDocument(d *history.Document) {
+	n := spaceOf(d.Scope.Space).n
+	if d.Blobs.Used == 0 || d.Blobs.Used != n.Budget.uses {
 		n.Budget.uses++
-		if d.blobs.used = n.Budget.uses; d.blobs.shunned {
+		if d.Blobs.Used = n.Budget.uses; d.Blobs.Shunned {
 			n.Budget.planSoon()
 		}
 	}
 }
 
-func (d *document) pinned() bool { return d.scope.s.blobs.pinned[d.id] }
-
-// kept reports whether the document is held whole whatever the budget.
-func (d *document) kept() bool {
-	s := d.scope.s
-	return d.pinned() || s.n.Budget.kept[keptScope{s.id, d.scope.id}]
-}
-
-// age counts the items that the scope has gained since the document last changed, by its author's word.
-func (d *document) age() uint64 {
-	total := uint64(d.scope.main.digest.Len())
-	if len(d.versions) == 0 {
-		return total
-	}
-	return total - min(total, d.versions[len(d.versions)-1].rank)
+// isKept reports whether the document is held whole whatever the budget.
+func isKept(d *history.Document) bool {
+	s := spaceOf(d.Scope.Space)
+	return d.Pinned() || s.n.Budget.kept[keptScope{s.id, d.Scope.ID}]
 }
 
 // byNeed puts first the documents that were used last, and then those that changed last.
-func byNeed(a, b *document) int {
-	return cmp.Or(cmp.Compare(b.blobs.used, a.blobs.used), cmp.Compare(a.age(), b.age()))
+func byNeed(a, b *history.Document) int {
+	return cmp.Or(cmp.Compare(b.Blobs.Used, a.Blobs.Used), cmp.Compare(a.Age(), b.Age()))
 }
 
 func (b *Budget) tick() {
@@ -158,118 +141,113 @@ func (b *Budget) plan() {
 	if b.planAt, b.planned = (time.Time{}), n.now; !b.light {
 		return
 	}
-	var docs []*document
+	var docs []*history.Document
 	// room is what the listing and the pinned documents leave, and free what is not in use.
-	room, free := b.limit-n.bytes, b.limit-n.bytes
+	room, free := b.limit-n.history.Bytes, b.limit-n.history.Bytes
 	for _, s := range n.order {
-		for _, sc := range s.scopes {
-			for _, d := range sc.documents {
-				switch blobs := &d.blobs; {
-				case !sc.held || blobs.size == 0:
-				case d.kept() || s.host || len(s.graph.Hosts()) == 0:
-					room, free = room-blobs.absent, free-blobs.absent
-					d.want(true)
+		for _, sc := range s.Scopes {
+			for _, d := range sc.Documents {
+				switch blobs := &d.Blobs; {
+				case !sc.Held || blobs.Size == 0:
+				case isKept(d) || s.host || len(s.graph.Hosts()) == 0:
+					room, free = room-blobs.Absent, free-blobs.Absent
+					wantDocument(d, true)
 				default:
-					docs, room = append(docs, d), room+blobs.size-blobs.absent
+					docs, room = append(docs, d), room+blobs.Size-blobs.Absent
 				}
 			}
 		}
 	}
 	slices.SortStableFunc(docs, byNeed)
-	var others []*document
+	var others []*history.Document
 	room -= room / onDemandShare
 	for _, d := range docs {
-		fits := d.blobs.size <= room
+		fits := d.Blobs.Size <= room
 		if fits {
-			room -= d.blobs.size
+			room -= d.Blobs.Size
 		} else {
 			others = append(others, d)
 		}
-		if d.want(fits && d.blobs.absent <= max(free, 0)); !d.blobs.shunned {
-			free -= d.blobs.absent
+		if wantDocument(d, fits && d.Blobs.Absent <= max(free, 0)); !d.Blobs.Shunned {
+			free -= d.Blobs.Absent
 		}
 	}
-	if n.bytes > b.limit {
-		b.evict(others, n.bytes-b.limit+b.limit/slackShare)
+	if n.history.Bytes > b.limit {
+		b.evict(others, n.history.Bytes-b.limit+b.limit/slackShare)
 	}
 }
 
-func (d *document) want(wanted bool) {
-	lacked := d.lacksBlobs()
-	if d.blobs.shunned = !wanted; d.lacksBlobs() {
-		d.scope.s.blobs.want()
+func wantDocument(d *history.Document, wanted bool) {
+	lacked := d.LacksBlobs()
+	if d.Blobs.Shunned = !wanted; d.LacksBlobs() {
+		spaceOf(d.Scope.Space).backfill.want()
 	} else if lacked {
-		d.scope.s.blobs.replan()
+		spaceOf(d.Scope.Space).backfill.replan()
 	}
 }
 
 // evict drops so many bytes of blobs, if it may, from the last of some documents.
-func (b *Budget) evict(docs []*document, excess int64) {
+func (b *Budget) evict(docs []*history.Document, excess int64) {
 	n := b.node
 	if n.reached(b.sparedUntil) {
 		b.spared = nil
 	}
 	b.leaving = nil
-	var asks batches[*scope, item.ID]
+	var asks pace.Batches[*history.Scope, item.ID]
 	read := 0 // from the archive
 	for _, d := range slices.Backward(docs) {
 		if excess <= 0 {
 			break
 		}
-		if d.blobs.absent == d.blobs.size || slices.ContainsFunc(d.versions, func(e *entry) bool { return !e.saved() }) { // Rule 1.
+		if d.Blobs.Absent == d.Blobs.Size || slices.ContainsFunc(d.Versions, func(e *history.Entry) bool { return !e.Saved() }) { // Rule 1.
 			continue
 		}
-		s := d.scope.s
+		s := spaceOf(d.Scope.Space)
 		mayAsk := func() bool {
 			return len(b.leaving) < confirmsPerRound && len(s.graph.Hosts()) > 1 && s.routes.primary.serves()
 		}
-		goes := func(e *entry) bool {
-			return e.blobSize() > 0 && !e.bare() && !e.damaged && !slices.Contains(b.spared, e)
+		goes := func(e *history.Entry) bool {
+			return e.BlobSize() > 0 && !e.Bare() && !e.Damaged && !slices.Contains(b.spared, e)
 		}
-		held, needed := d.itemsWithBlobs(goes), slices.ContainsFunc(d.versions, (*entry).restsOnThisDevice)
-		if here, _ := d.archivedBlobs(); here > 0 && read < scanPage && (mayAsk() || d.blobs.lastBorrowed > d.blobs.pledgedAt) {
-			held, read = append(held, slices.DeleteFunc(d.archived(), func(e *entry) bool { return !goes(e) })...), read+d.past.Items
+		held, needed := d.ItemsWithBlobs(goes), slices.ContainsFunc(d.Versions, (*history.Entry).RestsOnThisDevice)
+		if here, _ := d.ArchivedBlobs(); here > 0 && read < pace.ScanPage && (mayAsk() || d.Blobs.LastBorrowed > d.Blobs.PledgedAt) {
+			held, read = append(held, slices.DeleteFunc(d.Archived(), func(e *history.Entry) bool { return !goes(e) })...), read+d.Past.Items
 		}
-		slices.SortFunc(held, func(x, y *entry) int { return cmp.Compare(slices.Max(x.refs()), slices.Max(y.refs())) })
+		slices.SortFunc(held, func(x, y *history.Entry) int { return cmp.Compare(slices.Max(x.Refs()), slices.Max(y.Refs())) })
 		for _, e := range held {
 			switch {
 			case excess <= 0:
-			case e.droppable() && !e.own() && !needed: // Rule 2.
-				e.dropBlobs()
-				excess -= e.blobSize()
-			case mayAsk() && d.finished(e): // Rule 3.
-				put(&b.leaving, e, true)
-				asks.add(e.scope, e.id)
-				excess -= e.blobSize()
+			case e.Droppable() && !e.Own() && !needed: // Rule 2.
+				dropBlobs(e)
+				excess -= e.BlobSize()
+			case mayAsk() && d.Finished(e): // Rule 3.
+				collect.Put(&b.leaving, e, true)
+				asks.Add(e.Scope, e.ID)
+				excess -= e.BlobSize()
 			}
 		}
 	}
-	asks.each(func(sc *scope, ids []item.ID) {
-		sc.s.routes.primary.receipts.ask(protocol.Confirm{Scope: sc.id, Relay: true, IDs: ids})
+	asks.Each(func(sc *history.Scope, ids []item.ID) {
+		spaceOf(sc.Space).routes.primary.receipts.ask(protocol.Confirm{Scope: sc.ID, Relay: true, IDs: ids})
 	})
-	if len(docs) > 0 && n.bytes > b.limit {
-		b.planAt = n.now.Add(retryEvery)
+	if len(docs) > 0 && n.history.Bytes > b.limit {
+		b.planAt = n.now.Add(pace.RetryEvery)
 		n.wakeAt(b.planAt)
 	}
 }
 
-// restsOnThisDevice reports whether a version is this device's own, and is not known to be on two hosts.
-func (e *entry) restsOnThisDevice() bool {
-	return e.own() && (e.copies < onMostHosts || len(e.scope.s.graph.Hosts()) < 2)
-}
-
-func (e *entry) dropBlobs() {
-	s := e.scope.s
-	e.hold(bare, 0)
+func dropBlobs(e *history.Entry) {
+	s := spaceOf(e.Scope.Space)
+	e.Hold(layout.Bare, 0)
 	for _, c := range s.channels {
-		c.receipts.withdraw(e.doc)
+		c.receipts.withdraw(e.Doc)
 		c.delivery().withdrawBlobs(e)
 	}
-	s.n.audit(Audit{Kind: AuditEvicted, Space: s.id, Scope: e.scope.id, ID: e.id})
+	s.n.audit(observe.Audit{Kind: observe.AuditEvicted, Space: s.id, Scope: e.Scope.ID, ID: e.ID})
 }
 
 // confirmedElsewhere follows a receipt for an item that may be leaving.
-func (c *channel) confirmedElsewhere(e *entry, copies protocol.Copies) {
+func (c *channel) confirmedElsewhere(e *history.Entry, copies protocol.Copies) {
 	s := c.space
 	const enough = protocol.OnMost | protocol.Twice // A host that answered while it was the only one is most hosts by itself.
 	if !s.n.Budget.leaving[e] || !c.host || copies&enough != enough || len(s.graph.Hosts()) < 2 {
@@ -277,45 +255,45 @@ func (c *channel) confirmedElsewhere(e *entry, copies protocol.Copies) {
 	}
 	delete(s.n.Budget.leaving, e)
 	switch {
-	case !e.mayLeave():
-	case e.holding == inline:
-		s.n.disk.remove(removal{strip: e.location()})
+	case !mayLeave(e):
+	case e.Holding == layout.Inline:
+		s.n.disk.remove(history.Removal{Strip: e.Location()})
 	default:
-		e.dropBlobs()
+		dropBlobs(e)
 	}
 }
 
-func (e *entry) mayLeave() bool {
-	return !e.bare() && !e.erased && e.scope.held && e.doc.blobs.shunned && !e.doc.kept() &&
-		!slices.ContainsFunc(e.doc.versions, func(v *entry) bool { return !v.saved() })
+func mayLeave(e *history.Entry) bool {
+	return !e.Bare() && !e.Erased && e.Scope.Held && e.Doc.Blobs.Shunned && !isKept(e.Doc) &&
+		!slices.ContainsFunc(e.Doc.Versions, func(v *history.Entry) bool { return !v.Saved() })
 }
 
 // strip replaces an item and its inline blobs with a bare copy. It returns the entry that is then to be erased.
-func (b *Budget) strip(at location) []store.Ref {
+func (b *Budget) strip(at history.Location) []store.Ref {
 	n := b.node
 	it, _, err := n.Reader.read(at)
 	n.lock()
 	defer n.unlock()
-	e := at.entry
-	if err != nil || e.ref != at.ref || !e.mayLeave() {
+	e := at.Entry
+	if err != nil || e.Ref != at.Ref || !mayLeave(e) {
 		return nil
 	}
-	mark := stored{item: it, rawSize: e.rawSize, size: e.size}.meta()
-	mark[0] = byte(tagStrippedItem)
-	ref, err := n.disk.append(binary.BigEndian.AppendUint64(mark, uint64(at.ref)), it.Raw)
+	mark := layout.Stored{Item: it, RawSize: e.RawSize, Size: e.Size}.Meta()
+	mark[0] = byte(layout.TagStrippedItem)
+	ref, err := n.disk.append(binary.BigEndian.AppendUint64(mark, uint64(at.Ref)), it.Raw)
 	if err != nil {
 		return nil
 	}
-	e.ref, n.disk.lastRepair = ref, ref
+	e.Ref, n.disk.lastRepair = ref, ref
 	n.disk.wantSync()
-	e.dropBlobs()
-	n.audit(Audit{Kind: AuditListed, Space: it.Space, Scope: it.Scope, ID: it.ID, Item: it, Peer: n.self, Ref: ref})
-	return []store.Ref{at.ref}
+	dropBlobs(e)
+	n.audit(observe.Audit{Kind: observe.AuditListed, Space: it.Space, Scope: it.Scope, ID: it.ID, Item: it, Peer: n.self, Ref: ref})
+	return []store.Ref{at.Ref}
 }
 
 // stripped is a bare copy of an item. It is read back where the item first stood, because what follows speaks of it.
 type stripped struct {
-	stored
+	layout.Stored
 	place store.Ref
 }
 
@@ -324,10 +302,10 @@ func (b *Budget) findStripped(skip store.Skip) (list []stripped, err error) {
 		return nil, nil
 	}
 	err = b.node.cfg.Store.ReplayBut(skip, func(ref store.Ref, meta []byte) error {
-		if r := flat.NewReader(meta); metaTag(r.Uint8()) == tagStrippedItem {
-			st := readStored(&r, r.Key(), ref)
-			st.holding = bare
-			st, intact, err := b.node.withBody(st)
+		if r := flat.NewReader(meta); layout.Tag(r.Uint8()) == layout.TagStrippedItem {
+			st := layout.ReadStored(&r, r.Key(), ref)
+			st.Holding = layout.Bare
+			st, intact, err := b.node.history.WithBody(st)
 			if intact {
 				list = append(list, stripped{st, store.Ref(r.Uint64())})
 			}
@@ -344,18 +322,18 @@ func (b *Budget) Pin(space authority.SpaceID, resource item.ResourceID, pinned b
 	n := b.node
 	n.lock()
 	defer n.unlock()
-	d := n.openDocument(space, resource)
+	d := n.history.OpenDocument(space, resource)
 	if d == nil {
 		return fmt.Errorf("document %w", ErrNotFound)
 	}
-	s := d.scope.s
-	if _, err := n.disk.append(flat.AppendBool(flat.AppendKey(meta(tagPinned, space, 33), resource), pinned)); err != nil {
+	s := spaceOf(d.Scope.Space)
+	if _, err := n.disk.append(flat.AppendBool(flat.AppendKey(layout.Meta(layout.TagPinned, space, 33), resource), pinned)); err != nil {
 		return err
 	}
-	put(&s.blobs.pinned, resource, pinned)
-	d.use()
+	collect.Put(&s.Blobs.Pinned, resource, pinned)
+	useDocument(d)
 	b.planSoon()
-	s.blobs.replan()
+	s.backfill.replan()
 	return nil
 }
 
@@ -367,9 +345,9 @@ func (b *Budget) KeepScope(space authority.SpaceID, scope authority.ScopeID, kep
 	if b.kept[keptScope{space, scope}] == kept {
 		return
 	}
-	put(&b.kept, keptScope{space, scope}, kept)
+	collect.Put(&b.kept, keptScope{space, scope}, kept)
 	if b.planSoon(); n.spaces[space] != nil {
-		n.spaces[space].blobs.replan()
+		n.spaces[space].backfill.replan()
 	}
 }
 
@@ -385,5 +363,5 @@ func (b *Budget) Status() BudgetStatus {
 	n := b.node
 	n.lock()
 	defer n.unlock()
-	return BudgetStatus{b.limit, n.bytes, n.bytes + b.absent, b.light}
+	return BudgetStatus{b.limit, n.history.Bytes, n.history.Bytes + b.node.history.Absent, b.light}
 }

@@ -3,6 +3,8 @@ package replicate
 import (
 	"slices"
 
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -17,17 +19,17 @@ const (
 )
 
 // onBulkHint follows a hint that names no items.
-func (cs *comparisons) onBulkHint(set *itemSet) {
+func (cs *comparisons) onBulkHint(set *history.ItemSet) {
 	c := cs.channel
 	s := c.space
-	if v := &cs.sets[set.slot]; s.host && c.host {
+	if v := &cs.sets[set.Slot]; s.host && c.host {
 		if v.bulk == noBulk {
 			c.restep()
 		}
 		v.bulk = bulkHinted
 	}
 	if s.host && !s.hearsAllHosts() { // The host that it should come from may be the one out of reach.
-		cs.book(set, compareSoon)
+		cs.book(set, pace.CompareSoon)
 	}
 	if primary := s.routes.primary; primary != nil && primary.link.liveness.silent() {
 		primary.link.liveness.suspect()
@@ -42,8 +44,8 @@ func (v *comparison) seekBulk() {
 }
 
 // foundBulk follows the end of one.
-func (cs *comparisons) foundBulk(set *itemSet) {
-	if v := &cs.sets[set.slot]; v.bulk == bulkSought {
+func (cs *comparisons) foundBulk(set *history.ItemSet) {
+	if v := &cs.sets[set.Slot]; v.bulk == bulkSought {
 		v.bulk = noBulk
 		cs.channel.restep()
 	}

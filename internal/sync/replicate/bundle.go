@@ -10,7 +10,9 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/layout"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/votes"
 )
@@ -56,14 +58,14 @@ func (n *Node) Pack(space authority.SpaceID, port *gate.Port, drain func() error
 		return err
 	}
 	port.Consult(bundleFacts{s, port.Peer()})
-	scopes := slices.DeleteFunc(slices.Clone(s.scopes), func(sc *scope) bool { return !sc.held || !s.holds(port.Peer(), sc) })
+	scopes := slices.DeleteFunc(slices.Clone(s.Scopes), func(sc *history.Scope) bool { return !sc.Held || !s.holds(port.Peer(), sc) })
 	if len(scopes) == 0 || s.graph.IsHost(port.Peer()) {
 		return ErrForbidden
 	}
 	for _, sc := range scopes {
-		if (bundleFacts{s, port.Peer()}).OfChannel(bundleChannel).Content(port.Peer(), sc.id) != gate.Send {
+		if (bundleFacts{s, port.Peer()}).OfChannel(bundleChannel).Content(port.Peer(), sc.ID) != gate.Send {
 			return ErrNotServing
-		} else if err := sc.checkWhole(port.Peer()); err != nil {
+		} else if err := checkWhole(sc, port.Peer()); err != nil {
 			return err
 		}
 	}
@@ -84,26 +86,26 @@ func (n *Node) Pack(space authority.SpaceID, port *gate.Port, drain func() error
 }
 
 // checkWhole fails unless the scope's items lead a device to every version that this node knows of. A connection would bring the rest later.
-func (sc *scope) checkWhole(to identity.DeviceID) error {
-	s := sc.s
-	stranded := slices.ContainsFunc(s.allStranded(), func(st stored) bool {
-		return s.damage.stranded && st.item.Scope == sc.id && st.item.Kind == item.Version
+func checkWhole(sc *history.Scope, to identity.DeviceID) error {
+	s := spaceOf(sc.Space)
+	stranded := slices.ContainsFunc(s.AllStranded(), func(st layout.Stored) bool {
+		return s.damage.stranded && st.Item.Scope == sc.ID && st.Item.Kind == item.Version
 	})
-	if stranded || s.damage.vanished || s.previews.of(sc) != nil || sc.fresh.Refused {
+	if stranded || s.damage.vanished || s.previews.of(sc) != nil || sc.Fresh.Refused {
 		return ErrIncomplete
 	}
-	if slices.ContainsFunc(sc.keysAndNotes, func(e *entry) bool {
-		return e.kind == item.Epoch && (e.stub || !gate.GivesStubs(s.graph, s.n.self) && e.withheldFrom(to))
+	if slices.ContainsFunc(sc.KeysAndNotes, func(e *history.Entry) bool {
+		return e.Kind == item.Epoch && (e.Stub || !gate.GivesStubs(s.graph, s.n.self) && e.WithheldFrom(to))
 	}) {
 		return ErrNeedsStub
 	}
-	for _, d := range sc.documents {
+	for _, d := range sc.Documents {
 		switch {
-		case d.blobs.absent > 0:
+		case d.Blobs.Absent > 0:
 			return ErrNotHere
-		case d.lacksLater():
+		case lacksLater(d):
 			return ErrIncomplete
-		case len(d.heads) > 0 && slices.ContainsFunc(d.orders, func(o *order) bool { return o.stage == hidden }):
+		case len(d.Heads) > 0 && slices.ContainsFunc(d.Orders, func(o *history.Order) bool { return o.Stage == history.Hidden }):
 			return ErrErasing
 		}
 	}
@@ -123,7 +125,7 @@ func (p *packer) opening() []protocol.Message {
 		verdicts = append(verdicts, &protocol.Voids{IDs: ids})
 	}
 	list := append([]protocol.Message{
-		&protocol.Hello{Knows: protocol.Known(), Chain: s.n.cfg.Device.Chain().Marshal()}, &protocol.Open{Space: s.id},
+		&protocol.Hello{Chain: s.n.cfg.Device.Chain().Marshal()}, &protocol.Open{Space: s.id},
 	}, verdicts...)
 	for at := 0; at < p.records; {
 		m := &protocol.Records{}
@@ -136,12 +138,12 @@ func (p *packer) opening() []protocol.Message {
 }
 
 // sendItems sends the items that go ahead in a catch-up, or else the rest. The receiver cannot ask again for one that came too early.
-func (p *packer) sendItems(sc *scope, ahead bool) error {
+func (p *packer) sendItems(sc *history.Scope, ahead bool) error {
 	for from := uint64(1); from != 0; {
-		var page []*entry
-		page, from = sc.entriesFrom(from, span{1, math.MaxUint64})
+		var page []*history.Entry
+		page, from = sc.EntriesFrom(from, history.Span{First: 1, Last: math.MaxUint64})
 		for _, e := range slices.Clone(page) {
-			if !e.erased && e.goesAhead() == ahead {
+			if !e.Erased && goesAhead(e) == ahead {
 				if err := p.sendItem(e); err != nil {
 					return err
 				}
@@ -151,20 +153,20 @@ func (p *packer) sendItems(sc *scope, ahead bool) error {
 	return nil
 }
 
-func (e *entry) goesAhead() bool { return e.urgency() == math.MaxUint64 }
+func goesAhead(e *history.Entry) bool { return urgencyOf(e) == math.MaxUint64 }
 
-func (p *packer) sendItem(e *entry) error {
+func (p *packer) sendItem(e *history.Entry) error {
 	n, to := p.space.n, p.port.Peer()
 	switch {
-	case e.stub:
+	case e.Stub:
 		return nil
-	case e.bare():
+	case e.Bare():
 		return ErrNotHere
 	}
-	at := e.location()
+	at := e.Location()
 	n.unlock()
 	it, payload, err := n.Reader.read(at)
-	if n.lock(); e.erased {
+	if n.lock(); e.Erased {
 		return nil
 	} else if err != nil {
 		return err
@@ -218,7 +220,7 @@ func (n *Node) Unpack(ctx context.Context, port *gate.Port) (got Bundled, err er
 			})
 		case *protocol.Item:
 			err = n.withSpace(got.Space, func(s *space) {
-				if m.Item.Kind == item.Version && s.item(m.Item.ID) == nil {
+				if m.Item.Kind == item.Version && s.Item(m.Item.ID) == nil {
 					versions = append(versions, m.Item.ID)
 				}
 			})
@@ -233,9 +235,9 @@ func (n *Node) Unpack(ctx context.Context, port *gate.Port) (got Bundled, err er
 	known := false
 	if err := n.withSpace(got.Space, func(s *space) {
 		known = s.graph.Membership(l.peer) != authority.Stranger
-		got.Records, got.Versions = len(records)-len(s.absent(records)), len(s.entries(versions))
+		got.Records, got.Versions = len(records)-len(s.absent(records)), len(s.Entries(versions))
 		if got.LeftOut = len(versions) - got.Versions; got.Versions > 0 {
-			s.disputeWhatWasMissed()
+			s.disputeWhatWasMissed(s.Entries(versions))
 		}
 	}); err != nil || !known {
 		return got, ErrUnknownSender
@@ -243,14 +245,19 @@ func (n *Node) Unpack(ctx context.Context, port *gate.Port) (got Bundled, err er
 	return got, n.Sync(ctx)
 }
 
-// disputeWhatWasMissed follows a bundle. That brings no receipts, so no judge's verdict is to be waited for
-// on the versions that this device lacked when it removed their author.
-func (s *space) disputeWhatWasMissed() {
-	deadlinesOf := deadlines()
-	for _, sc := range s.scopes {
-		missed := slices.DeleteFunc(slices.Clone(sc.entries), func(e *entry) bool { return !e.missedByRemover(deadlinesOf) })
-		if len(missed) > 0 && sc.dispute(s.n.self, missed) {
-			sc.recountAndTell(sc.inTime())
+// disputeWhatWasMissed follows a bundle. That brings no receipts, so no judge's verdict is to be waited for. In the documents
+// that it has changed, this device disputes the versions that came after their author's removal, and for which nobody has vouched.
+func (s *space) disputeWhatWasMissed(brought []*history.Entry) {
+	deadlinesOf, changed := history.Deadlines(), map[*history.Document]bool{}
+	for _, e := range brought {
+		changed[e.Doc] = true
+	}
+	for _, sc := range s.Scopes {
+		missed := slices.DeleteFunc(slices.Clone(sc.Entries), func(e *history.Entry) bool {
+			return !changed[e.Doc] || !e.Unapproved() || e.RuledOut() || history.CameBefore(e, deadlinesOf(e)) && !e.MissedByRemover(deadlinesOf)
+		})
+		if len(missed) > 0 && sc.Dispute(item.Finding{Date: item.InBundle}, missed) {
+			sc.RecountAndTell(sc.InTime())
 		}
 	}
 }
@@ -267,6 +274,8 @@ func (n *Node) withSpace(id authority.SpaceID, look func(*space)) error {
 	return err
 }
 
+var errLaterBundle = errors.New("a later release of harborline made this bundle: upgrade to read it")
+
 // nextOfBundle reads a message. Its sender is taken for a neighbour, whose word counts for nothing.
 func nextOfBundle(port *gate.Port) (protocol.Message, error) {
 	frame, err := port.ReadFrame()
@@ -274,7 +283,12 @@ func nextOfBundle(port *gate.Port) (protocol.Message, error) {
 		return nil, err
 	}
 	_, m, err := protocol.Decode(frame)
+	if errors.Is(err, protocol.ErrUnknownType) {
+		return nil, errLaterBundle
+	}
 	switch m := m.(type) {
+	case *protocol.Unknown:
+		return &protocol.Beat{}, nil
 	case *protocol.Open:
 		return &protocol.Open{Space: m.Space, Standing: protocol.Borrows}, nil
 	case nil, *protocol.Hello, *protocol.Votes, *protocol.Voids, *protocol.RawRecords, *protocol.Item:
@@ -285,7 +299,7 @@ func nextOfBundle(port *gate.Port) (protocol.Message, error) {
 
 // takeFromBundle handles a message, and throws away the answers.
 func (l *Link) takeFromBundle(ctx context.Context, m protocol.Message) error {
-	_, err := l.receive(bundleChannel, m)
+	err := l.receive(bundleChannel, m)
 	for more := err == nil; more; {
 		more, err = l.Pump()
 	}

@@ -13,7 +13,7 @@ func (rd *Reader) Came(space authority.SpaceID, version item.ID) (by, first time
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	e, err := n.readable(space, version)
+	e, err := n.history.Readable(space, version)
 	if err != nil {
 		return n.now, n.now
 	}
@@ -23,5 +23,5 @@ func (rd *Reader) Came(space authority.SpaceID, version item.ID) (by, first time
 		}
 		return n.now
 	}
-	return date(uint64(e.ref)), date(0)
+	return date(uint64(e.Ref)), date(0)
 }

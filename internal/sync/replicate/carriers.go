@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/tree"
@@ -29,8 +30,8 @@ type carrier struct {
 // testCarriers follows a write. One question to each carrier finds out for all its readers whether it is there.
 func (st *steering) testCarriers() {
 	for _, c := range st.space.channels {
-		if lv := &c.link.liveness; c.feed.taken.copies > 0 && c.link.n.now.Sub(lv.echoAt) >= sampleEvery {
-			lv.suspect()
+		if c.feed.taken.copies > 0 {
+			c.link.liveness.suspect()
 		}
 	}
 }
@@ -86,7 +87,7 @@ func (st *steering) judgeCarriers(readers []*channel, working map[identity.Devic
 }
 
 func (st *steering) shun(carrier identity.DeviceID, d time.Duration) {
-	put(&st.shunned, carrier, st.space.n.now.Add(d))
+	collect.Put(&st.shunned, carrier, st.space.n.now.Add(d))
 }
 
 // candidates lists the peers that this host may use. Hosts that each have a crowd divide the pool, and then the shares of those that are out of reach.
@@ -99,7 +100,7 @@ func (st *steering) candidates(channels map[identity.DeviceID]*channel, readers 
 	}
 	shared := s.routes.sharesHosts()
 	if !shared || len(pool) == 0 {
-		list = remove(slices.Clone(hosts), s.n.self)
+		list = collect.Remove(slices.Clone(hosts), s.n.self)
 	}
 	if share := len(pool) / len(hosts); !shared || share*share < readers {
 		first := slices.Index(hosts, s.n.self) * len(pool) / len(hosts)

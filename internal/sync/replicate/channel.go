@@ -8,10 +8,13 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/base/collect"
 	"harborline/internal/base/flat"
 	"harborline/internal/sync/election"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/layout"
 	"harborline/internal/sync/protocol"
 )
 
@@ -23,8 +26,8 @@ type channel struct {
 	// space is nil while this node does not have it. The channel then behaves
 	// exactly as it does towards a stranger, and collects what is offered.
 	space  *space
-	opener bool
 	opened time.Time
+	opener bool
 	closed bool
 	// greeting is set while the Open, or its answer, is still to be sent.
 	greeting bool
@@ -83,7 +86,7 @@ func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channe
 	c.lag.channel, c.pushBack.channel, c.follower.channel, c.feed.channel = c, c, c, c
 	c.promises.channel, c.votes.channel = c, c
 	c.forwarding.channel, c.publicNews.channel = c, c
-	put(&l.channels, number, c)
+	collect.Put(&l.channels, number, c)
 	c.wake()
 	return c
 }
@@ -105,7 +108,7 @@ func (l *Link) onOpen(number protocol.Channel, m *protocol.Open) error {
 	c.admission.setStrange(true)
 	s := l.n.spaces[m.Space]
 	if s == nil {
-		put(&l.unattached, m.Space, c)
+		collect.Put(&l.unattached, m.Space, c)
 		return nil
 	}
 	// The same member on an older connection has restarted, or given up on it.
@@ -155,7 +158,7 @@ func (c *channel) detach() {
 	delete(l.channels, c.number)
 	delete(l.unattached, c.spaceID)
 	if c.queued && !l.closed {
-		l.ready = remove(l.ready, c)
+		l.ready = collect.Remove(l.ready, c)
 	}
 	c.admission.setStrange(false)
 	c.admission.dropOffer()
@@ -167,12 +170,13 @@ func (c *channel) detach() {
 		return
 	}
 	c.follower.stop()
-	s.channels = remove(s.channels, c)
+	s.channels = collect.Remove(s.channels, c)
 	s.steering.noteCarrier(c)
 	s.recordTurn.end(c)
-	for _, set := range s.sets {
-		set.turn.end(c)
-		set.scope.proofreading.forget(c)
+	s.swarm.forget(c)
+	for _, set := range s.Sets {
+		turnOf(set).end(c)
+		workOf(set.In).proofreading.forget(c)
 	}
 	if c.host && len(c.records.missing) > 0 {
 		s.standing.lostHeads, s.standing.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
@@ -186,7 +190,7 @@ func (c *channel) detach() {
 	if c.opener || c.host || !s.host {
 		s.reroute()
 	}
-	if len(s.expiries.dated) > 0 {
+	if s.expiries.dates.Open() {
 		s.wakeIn(0) // Its word may be all that stood against an end date.
 	}
 	c.restep()
@@ -202,12 +206,12 @@ func (c *channel) reassess() {
 		c.lineage.theirs = authority.Successors{}
 	}
 	c.records.reassess(membership)
-	c.compare.sets = append(c.compare.sets, make([]comparison, len(s.sets)-len(c.compare.sets))...)
-	for _, set := range s.sets {
-		shared := set.scope.held && (!set.Envelopes || (s.host && c.host)) && s.holds(c.link.peer, set.scope)
-		if v := &c.compare.sets[set.slot]; v.shared != shared {
+	c.compare.sets = append(c.compare.sets, make([]comparison, len(s.Sets)-len(c.compare.sets))...)
+	for _, set := range s.Sets {
+		shared := set.In.Held && (!set.Envelopes || (s.host && c.host)) && s.holds(c.link.peer, set.In)
+		if v := &c.compare.sets[set.Slot]; v.shared != shared {
 			*v = comparison{shared: shared}
-			set.scope.proofreading.forget(c)
+			workOf(set.In).proofreading.forget(c)
 			if c.records.heard {
 				c.compare.restart(set)
 			}
@@ -216,12 +220,13 @@ func (c *channel) reassess() {
 	if s.steering.noteReader(c); membership != authority.Member {
 		s.steering.noteCarrier(c)
 	}
+	c.noteReliance()
 	c.wake()
 }
 
 // shares reports whether both ends hold a set.
-func (c *channel) shares(set *itemSet) bool {
-	return set.slot < len(c.compare.sets) && c.compare.sets[set.slot].shared
+func (c *channel) shares(set *history.ItemSet) bool {
+	return set.Slot < len(c.compare.sets) && c.compare.sets[set.Slot].shared
 }
 
 // view is what the gate needs to know.
@@ -236,8 +241,10 @@ func (c *channel) view() gate.View {
 		Agreed:       c.answered() && c.records.allSent(),
 		AgreedOnCuts: c.records.onlyGrantsDiffer(),
 		Paused:       s.fresh.Paused(),
+		Parked:       c.parked(),
+		OwnCuts:      s.outdated.ownCuts,
 		Lease:        leaseFor{c},
-		Editions:     editions{s},
+		Editions:     history.Editions{S: &s.Space},
 		Successor:    c.withSuccessor(),
 		Doubted:      c.host && s.pending.doubts(c.link.peer),
 	}
@@ -273,10 +280,15 @@ func (c *channel) standing() protocol.Standing {
 		return protocol.Declined
 	case c.membership == authority.Stranger:
 		return 0
+	case c.parked():
+		return protocol.Declined | protocol.Parked
 	}
 	st := c.space.standing.withBlobs(c.space.standing.claims(c.host && !c.space.pending.doubts(c.link.peer)))
 	if !c.host && c.space.fresh.Refuses(c.theirs) {
 		st &^= protocol.Ready
+	}
+	if c.space.expiries.bars(c.link.peer) {
+		st |= protocol.DateAlleged
 	}
 	if c.space.elections.choosing() {
 		st |= protocol.Choosing
@@ -297,7 +309,7 @@ func (c *channel) onStanding(st protocol.Standing) {
 	}
 	if st&protocol.Emptied != 0 && c.opener && c.membership == authority.Former && !slices.Contains(s.routes.emptied, c.link.peer) {
 		s.routes.emptied = append(s.routes.emptied, c.link.peer)
-		s.n.disk.remember(emptiedMark(s.id, c.link.peer))
+		s.n.disk.remember(layout.EmptiedMark(s.id, c.link.peer))
 	}
 	gained := func(claim protocol.Standing) bool { return st&claim != 0 && was&claim == 0 }
 	if (st^was)&protocol.NoRoom != 0 {
@@ -305,6 +317,9 @@ func (c *channel) onStanding(st protocol.Standing) {
 	}
 	if (st^was)&(protocol.Ready|protocol.Declined) != 0 {
 		s.steering.noteCarrier(c)
+	}
+	if was&^st&protocol.Spare != 0 && c.host {
+		c.link.heart.beatNow()
 	}
 	if gained(protocol.Light) || gained(protocol.NoRoom) {
 		c.backlog.forgetBlobs()
@@ -351,12 +366,13 @@ func (c *channel) setMode(mode protocol.Mode) {
 	}
 	c.wake()
 	c.restep()
+	c.noteReliance()
 	if was == protocol.Full {
 		c.queue.dropPushes()
 		c.feed.feeding.asked, c.feed.steered.kept = nobody, false // The reader forgets it too.
 	}
 	if c.space.steering.noteReader(c); mode == protocol.Full && !c.greeting {
-		for _, set := range c.space.sets[:len(c.compare.sets)] {
+		for _, set := range c.space.Sets[:len(c.compare.sets)] {
 			c.compare.restart(set)
 		}
 		c.lease.renewSoon()
@@ -373,9 +389,9 @@ func (c *channel) summarise() protocol.Summary {
 		return protocol.Summary{}
 	}
 	var sums [][32]byte
-	for _, set := range c.space.sets {
+	for _, set := range c.space.Sets {
 		if c.shares(set) {
-			sum := set.digest.Sum()
+			sum := set.Digest.Sum()
 			sums = append(sums, sha256.Sum256(flat.AppendBool(slices.Concat(set.Scope[:], sum[:]), set.Envelopes)))
 		}
 	}
@@ -423,8 +439,8 @@ func (c *channel) agree() {
 	s := c.space
 	c.records.heard = true
 	c.records.known = []authority.RecordID{s.graph.At(c.records.next - 1).ID()}
-	for _, set := range s.sets {
-		switch v := &c.compare.sets[set.slot]; {
+	for _, set := range s.Sets {
+		switch v := &c.compare.sets[set.Slot]; {
 		case c.records.next < s.recordCount(): // What is shared may have changed since.
 			c.compare.restart(set)
 		case v.agreement == uncompared:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
@@ -74,7 +75,8 @@ func (cs *checks) putCheck() {
 			m.Changes = append(m.Changes, p.id)
 		}
 	}
-	if len(m.Cuts)+len(m.Changes) > 0 {
+	m.Cuts = append(m.Cuts, s.late.canvass.questions(s, c.link.peer)...)
+	if m.Cuts = m.Cuts[:min(len(m.Cuts), protocol.MaxRecords)]; len(m.Cuts)+len(m.Changes) > 0 {
 		c.put(m)
 	}
 }
@@ -111,7 +113,7 @@ func (cs *checks) unheard(ids []authority.RecordID) []identity.DeviceID {
 		if !s.host || c.host || c.membership != authority.Member {
 			break
 		}
-		if devices := remove(s.tightenings.unheard(id), c.link.peer); len(devices) > 0 {
+		if devices := append(collect.Remove(s.terms().Unheard(id), c.link.peer), s.terms().AwaitedAdmins(id, c.link.peer)...); len(devices) > 0 {
 			return devices[:min(len(devices), protocol.MaxUnheard)]
 		}
 	}
@@ -143,11 +145,6 @@ func (cs *checks) onCheck(m *protocol.Check) {
 		}
 		cs.theirs = append(cs.theirs, k)
 	}
-	if c.membership == authority.Former { // It may take another cut for its removal, if it has a void grant in force.
-		void = append(void, slices.DeleteFunc(slices.Clone(s.graph.Void()), func(id authority.RecordID) bool {
-			return !isGrant(s.graph.Record(id)) || !s.graph.Covers(c.records.known, id)
-		})...)
-	}
 	for batch := range slices.Chunk(void, protocol.MaxRecords) {
 		c.send(controlLane, &protocol.Voids{IDs: batch})
 	}
@@ -175,6 +172,7 @@ func (cs *checks) onChecked(m *protocol.Checked) {
 			s.pending.confirm(p)
 		}
 	}
+	s.late.canvass.onKept(s, c.link.peer, m.Kept)
 	s.pending.countVotes()
 }
 

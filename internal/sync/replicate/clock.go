@@ -3,6 +3,7 @@ package replicate
 import (
 	"time"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/clocks"
 )
@@ -49,7 +50,7 @@ func (s *space) dateFor(shower identity.DeviceID, now time.Time) (date clocks.Da
 // parted returns this node's last comparisons with the space's former hosts.
 func (s *space) parted() (last map[clocks.Host]*clocks.Comparison) {
 	for _, host := range s.graph.FormerHosts() {
-		put(&last, clocks.HostOf(host), s.n.clocks.compared[host])
+		collect.Put(&last, clocks.HostOf(host), s.n.clocks.compared[host])
 	}
 	return last
 }

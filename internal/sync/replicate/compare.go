@@ -8,7 +8,10 @@ import (
 
 	"harborline/internal/sync/digest"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -62,26 +65,36 @@ type comparison struct {
 	// round counts the times that the device has asked for a preview to begin again.
 	round uint8
 	bulk  bulkNews
-	fresh freshComparison
+	// fresh is nil unless a request has waited for a comparison.
+	fresh *freshComparison
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
-	// lacks collects what the other end turns out to lack, to be sent in order at the end.
-	lacks shortfall
+	// lacks collects what the other end turns out to lack, to be sent in order at the end. It is nil between
+	// comparisons, since a host has this struct for each set of each reader.
+	lacks *shortfall
+}
+
+// findings returns lacks, which it begins if need be.
+func (v *comparison) findings() *shortfall {
+	if v.lacks == nil {
+		v.lacks = new(shortfall)
+	}
+	return v.lacks
 }
 
 func (v *comparison) settled() bool { return v.agreement >= settled }
 
 // restart follows anything that may have made the other end miss items.
 // Both ends usually notice, and the one that opened the channel goes first.
-func (cs *comparisons) restart(set *itemSet) {
+func (cs *comparisons) restart(set *history.ItemSet) {
 	cs.setAside(set)
-	cs.sets[set.slot].withheldAt = cs.doubts
+	cs.sets[set.Slot].withheldAt = cs.doubts
 }
 
 // repeat has a set compared again before it counts as settled.
-func (cs *comparisons) repeat(set *itemSet) {
+func (cs *comparisons) repeat(set *history.ItemSet) {
 	c := cs.channel
-	v := &cs.sets[set.slot]
+	v := &cs.sets[set.Slot]
 	v.agreement = doubted
 	c.space.previews.restart(c, set)
 	if v.shared && c.mode == protocol.Full && c.matters() {
@@ -97,15 +110,15 @@ func (cs *comparisons) repeat(set *itemSet) {
 
 // restartAll follows anything that may have made this node miss items. It sets aside what has been compared so far, and what is being compared.
 func (cs *comparisons) restartAll() {
-	for _, set := range cs.channel.space.sets[:len(cs.sets)] {
+	for _, set := range cs.channel.space.Sets[:len(cs.sets)] {
 		cs.setAside(set)
 	}
 }
 
 // setAside is restartAll for one set.
-func (cs *comparisons) setAside(set *itemSet) {
+func (cs *comparisons) setAside(set *history.ItemSet) {
 	cs.doubts++
-	cs.sets[set.slot].doubtedAt = cs.doubts
+	cs.sets[set.Slot].doubtedAt = cs.doubts
 	cs.repeat(set)
 }
 
@@ -118,25 +131,17 @@ func (cs *comparisons) retry() {
 	}
 }
 
-func (cs *comparisons) book(set *itemSet, in time.Duration) {
+func (cs *comparisons) book(set *history.ItemSet, in time.Duration) {
 	if with := cs.channel.feed.supplier(); with.shares(set) && with.mode == protocol.Full && !with.closed {
-		v := &with.compare.sets[set.slot]
-		v.due = earlier(v.due, with.space.wakeIn(in))
-	}
-}
-
-// bookRoutine books a routine comparison. Pushes should have kept the two ends equal; this proves it.
-func (cs *comparisons) bookRoutine(set *itemSet) {
-	c := cs.channel
-	if c.opener && c.shares(set) && cs.sets[set.slot].due.IsZero() {
-		cs.book(set, compareEvery+time.Duration(c.link.n.jitter.Int64N(int64(compareEvery))))
+		v := &with.compare.sets[set.Slot]
+		v.due = pace.Earlier(v.due, with.space.wakeIn(in))
 	}
 }
 
 // compareAll books a comparison with everyone, of one set or with nil of all.
-func (s *space) compareAll(only *itemSet, in time.Duration) {
+func (s *space) compareAll(only *history.ItemSet, in time.Duration) {
 	for _, c := range s.channels {
-		for _, set := range s.sets {
+		for _, set := range s.Sets {
 			if only == nil || set == only {
 				c.compare.book(set, in)
 			}
@@ -146,9 +151,9 @@ func (s *space) compareAll(only *itemSet, in time.Duration) {
 
 func (s *space) compareHosts() {
 	for _, c := range s.channels {
-		for _, set := range s.sets {
+		for _, set := range s.Sets {
 			if c.host {
-				c.compare.book(set, compareSoon)
+				c.compare.book(set, pace.CompareSoon)
 			}
 		}
 	}
@@ -200,7 +205,7 @@ func (cs *comparisons) noteSync() {
 		c.lag.set(lagWithheld, false)
 	}
 	cs.unannounced++
-	s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: func() {
+	s.n.emit(observe.Event{Kind: observe.InSync, Space: s.id, Device: c.link.peer, Handled: func() {
 		if cs.unannounced--; cs.unannounced > 0 || !cs.settled() {
 			return
 		}
@@ -230,7 +235,10 @@ func (cs *comparisons) tick() {
 		}
 	}
 	for i := range cs.sets {
-		v, set := &cs.sets[i], s.sets[i]
+		v, set := &cs.sets[i], s.Sets[i]
+		if s.due(v.until) && s.swarm.awaitsEnd(c, set) {
+			v.until = s.wakeIn(cs.timeout())
+		}
 		if s.due(v.until) { // What it has found is kept: its late messages may still conclude it.
 			v.until, v.probed = time.Time{}, false
 			c.promises.end(set)
@@ -241,23 +249,23 @@ func (cs *comparisons) tick() {
 		case !v.shared || c.mode != protocol.Full:
 			v.due = time.Time{}
 		case room <= 0 || len(c.queue.lanes[storedLane]) >= maxControl/2:
-			s.wakeIn(retryEvery)
+			s.wakeIn(pace.RetryEvery)
 		case !v.named && !v.settled() && !c.host && !cs.answerable() && c.view().Content(c.link.peer, set.Scope) == gate.Send:
 			v.named = true
-			cs.nameLatest(set.scope)
-			s.wakeIn(retryEvery)
+			cs.nameLatest(set.In)
+			s.wakeIn(pace.RetryEvery)
 		case c.view().Content(c.link.peer, set.Scope) != gate.Send || !cs.answerable() || c.theirs&protocol.NoRoom != 0 && v.settled() && c.lag.reasons&lagWithheld != 0,
 			v.settled() && (c.backlog.owes() || s.asking.awaitsFeed(c)), !cs.mayStart(set):
 			s.wakeIn(cs.pollDelay())
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(cs.timeout()), true
 			v.seekBulk()
-			v.begunAt, v.lacks.underWay, room = cs.doubts, nil, room-1
-			c.send(storedLane, &protocol.Compare{Set: set.Set, Instead: v.passedOver, Doubts: protocol.Doubts{Sender: v.begunAt}, Data: set.digest.Probe()})
+			v.begunAt, v.findings().underWay, room = cs.doubts, nil, room-1
+			c.send(storedLane, &protocol.Compare{Set: set.Set, Instead: v.passedOver, Doubts: protocol.Doubts{Sender: v.begunAt}, Data: set.Digest.Probe()})
 			v.passedOver = false
 			if !v.settled() && !set.Envelopes {
 				cs.awaitAnswer()
-				c.keys.offerOwnEnvelopes(set.scope)
+				c.keys.offerOwnEnvelopes(set.In)
 			}
 		}
 	}
@@ -265,20 +273,21 @@ func (cs *comparisons) tick() {
 
 // nameLatest hints at a scope's latest items. A device with no lease may receive, but may not
 // send the digests of a comparison. It asks for the ones that it lacks, and for what those need.
-func (cs *comparisons) nameLatest(sc *scope) {
+func (cs *comparisons) nameLatest(sc *history.Scope) {
 	c := cs.channel
 	var list []item.ID
-	for _, e := range slices.Backward(sc.entries) {
+	for _, e := range slices.Backward(sc.Entries) {
 		if len(list) >= confirmsPerRound {
 			break
 		}
-		if e.kind != item.Envelope && !e.bare() && !e.stub {
-			list = append(list, e.id)
+		list = append(list, history.IDs(c.space.EnvelopesFor(e, c.link.peer))...)
+		if e.Kind != item.Envelope && !e.Bare() && !e.Stub {
+			list = append(list, e.ID)
 		}
-		list = append(list, ids(c.space.envelopesFor(e, c.link.peer))...)
 	}
+	slices.Reverse(list)
 	for batch := range slices.Chunk(list, protocol.MaxIDs) {
-		c.send(storedLane, &protocol.Hint{Scope: sc.id, IDs: batch})
+		c.send(storedLane, &protocol.Hint{Scope: sc.ID, IDs: batch})
 	}
 }
 
@@ -288,18 +297,18 @@ func (cs *comparisons) pollDelay() time.Duration {
 	if c.answered() && !c.records.allSent() && !c.records.leftToHosts() && !c.records.offered && c.link.well() {
 		return 5 * time.Millisecond // Records are on their way out, and nothing announces the last.
 	}
-	return retryEvery
+	return pace.RetryEvery
 }
 
-func (cs *comparisons) sharedSet(name protocol.Set) *itemSet {
+func (cs *comparisons) sharedSet(name protocol.Set) *history.ItemSet {
 	c := cs.channel
-	sc := c.space.byScope[name.Scope]
+	sc := c.space.ByScope[name.Scope]
 	if !c.intake.accepts(sc) {
 		return nil
 	}
-	set := sc.main
+	set := sc.Main
 	if name.Envelopes {
-		set = sc.sealed
+		set = sc.Sealed
 	}
 	if !c.shares(set) {
 		return nil
@@ -313,7 +322,7 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 	if set == nil || !c.view().Summarises(c.link.peer) { // It starts again when it hears that this node is ready.
 		return nil
 	}
-	s, v := c.space, &cs.sets[set.slot]
+	s, v := c.space, &cs.sets[set.Slot]
 	if m.Doubts.Sender > cs.theirDoubts {
 		cs.theirDoubts = m.Doubts.Sender
 		c.backlog.forgetFlying()
@@ -325,18 +334,18 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 		cs.book(set, 0) // The one under way may have been answered before the other end had news.
 		return nil
 	}
-	reply, lacks, err := set.digest.BoundedStep(m.Data, set.mostNamed())
+	reply, lacks, err := set.Digest.BoundedStep(m.Data, set.MostNamed())
 	if err != nil {
 		return err
 	}
-	doubts := m.Doubts.Reply()
+	doubts, found := m.Doubts.Reply(), v.findings()
 	if digest.IsProbe(m.Data) {
-		v.due, v.begunAt, doubts.Sender, v.lacks.underWay = time.Time{}, cs.doubts, cs.doubts, nil
+		v.due, v.begunAt, doubts.Sender, found.underWay = time.Time{}, cs.doubts, cs.doubts, nil
 		v.seekBulk()
 	}
 	v.until, v.probed = s.wakeIn(cs.timeout()), false
-	v.lacks.newFrom = cmp.Or(v.lacks.newFrom, set.scope.seq+1)
-	if !v.lacks.add(set.scope, lacks) {
+	found.newFrom = cmp.Or(found.newFrom, set.In.Seq+1)
+	if !found.add(set.In, lacks) {
 		return errOverBudget
 	}
 	if reply == nil {
@@ -356,14 +365,28 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 	if m.Ask {
 		c.backlog.conclude(set, false, m.Doubts.Reply())
 	}
-	s, v := c.space, &cs.sets[set.slot]
+	if c.space.swarm.putsOff(c, m) {
+		turnOf(set).end(c) // What has been named comes only once, and the sooner for each peer that names it.
+	} else {
+		cs.end(m)
+	}
+}
+
+// end follows the arrival of all that a comparison has found.
+func (cs *comparisons) end(m *protocol.Compared) {
+	c := cs.channel
+	set := cs.sharedSet(m.Set)
+	if set == nil {
+		return
+	}
+	s, v := c.space, &cs.sets[set.Slot]
 	tooEarly := m.Doubts.Receiver < v.doubtedAt
 	if tooEarly && v.begunAt >= v.doubtedAt && !v.settled() && !v.until.IsZero() { // A later one is under way.
 		return
 	}
 	v.until, v.probed = time.Time{}, false
 	s.wakeAt(v.due)
-	set.turn.end(c)
+	turnOf(set).end(c)
 	c.promises.end(set)
 	cs.foundBulk(set)
 	if !m.Outdated && !s.isPromised(set) {
@@ -381,31 +404,29 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 	if s.n.disk.unsynced > 0 {
 		s.n.disk.syncWithin(unhurried, s.n.disk.last)
 	}
-	s.blobs.planNow()
+	s.backfill.planNow()
 	if s.previews.tick(); !cs.settled() && len(s.previews.byScope) > 0 {
 		cs.noteListed()
 	}
 	cs.noteSync()
 }
 
-func bySeq(a, b *entry) int { return cmp.Compare(a.seq, b.seq) }
-
 // forCatchUp puts keys and notes first, then documents from the most recently
 // changed, and vouches last. Nothing comes before an item that it needs.
-func forCatchUp(a, b *entry) int {
-	return cmp.Or(cmp.Compare(b.urgency(), a.urgency()), bySeq(a, b))
+func forCatchUp(a, b *history.Entry) int {
+	return cmp.Or(cmp.Compare(urgencyOf(b), urgencyOf(a)), history.BySeq(a, b))
 }
 
-func (e *entry) urgency() uint64 {
+func urgencyOf(e *history.Entry) uint64 {
 	switch {
-	case e.kind == item.Vouch:
+	case e.Kind == item.Vouch:
 		return 0
-	case e.doc == nil:
+	case e.Doc == nil:
 		return math.MaxUint64
-	case len(e.doc.versions) == 0:
+	case len(e.Doc.Versions) == 0:
 		return 1
 	}
-	return 1 + e.doc.versions[len(e.doc.versions)-1].seq
+	return 1 + e.Doc.Versions[len(e.Doc.Versions)-1].Seq
 }
 
 // listing reports whether the other end is still telling this node what exists.

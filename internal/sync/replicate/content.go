@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
 )
@@ -28,14 +31,14 @@ type unfinished struct {
 
 // flown is an item that has been written, and has arrived once so many bytes have.
 type flown struct {
-	entry  *entry
+	entry  *history.Entry
 	offset uint64
 }
 
 // load is an item to read from disk for a queued message.
 type load struct {
 	slot *outgoing
-	at   location
+	at   history.Location
 }
 
 // Uplink returns how busy this node's uplink is.
@@ -94,7 +97,7 @@ func (q *sendQueue) setLaden(laden bool) {
 	if l := c.link; laden && !q.laden {
 		l.writer.laden = append(l.writer.laden, c)
 	} else if !laden && q.laden {
-		l.writer.laden = remove(l.writer.laden, c)
+		l.writer.laden = collect.Remove(l.writer.laden, c)
 	}
 	q.laden = laden
 }
@@ -144,14 +147,14 @@ func (q *sendQueue) head(lane laneID) *outgoing {
 // foresee returns what the gate would say about a queued item.
 func (q *sendQueue) foresee(view gate.View, o *outgoing) gate.Verdict {
 	switch {
-	case o.entry.withhold():
+	case withhold(o.entry):
 		return gate.Drop
 	case o.message != nil:
 		return gate.Decide(q.channel.link.peer, view, o.message)
 	case o.gone():
 		return gate.Drop
 	}
-	return view.Foresee(q.channel.link.peer, o.entry.scope.id, o.entry.kind, o.flags&protocol.Live != 0)
+	return view.Foresee(q.channel.link.peer, o.entry.Scope.ID, o.entry.Kind, o.flags&protocol.Live != 0)
 }
 
 func (q *sendQueue) pop(lane laneID) {
@@ -223,7 +226,7 @@ func (q *sendQueue) classOfSmall(o *outgoing) uplink.Class {
 	s, now := c.space, c.link.n.now
 	class := c.link.n.uplink.After(c.feed.class(), now.Sub(o.queuedAt), s.steering.floods || !s.host && !s.relaying)
 	if class == uplink.Late && c.link.writer.path.Waiting() {
-		s.lateUntil = later(s.lateUntil, now.Add(lateLasts))
+		s.lateUntil = pace.Later(s.lateUntil, now.Add(lateLasts))
 	}
 	if now.Before(s.lateUntil) {
 		return uplink.Late
@@ -367,7 +370,7 @@ func (q *sendQueue) fit(lane laneID, most int) (items []*outgoing, bytes int) {
 	bytes = queue[0].size() - q.channel.link.writer.offsetOf(lane, queue[0])
 	count := 1
 	held := func(o *outgoing) bool {
-		return q.channel.pushBack.mayBeHeld(o) || q.channel.space.outbox.awaitsWarning(lane, o.entry) || o.entry.withheld()
+		return q.channel.pushBack.mayBeHeld(o) || q.channel.space.outbox.awaitsWarning(lane, o.entry) || isWithheld(o.entry)
 	}
 	for ; count < len(queue) && queue[count].isItem() && !held(queue[count]) && bytes+queue[count].size() <= most; count++ {
 		bytes += queue[count].size()
@@ -459,7 +462,7 @@ func (q *sendQueue) sent(w *write, lane laneID) {
 }
 
 // carries reports whether a live write is on its way to the other end, or only waits for its turn.
-func (q *sendQueue) carries(e *entry) bool {
+func (q *sendQueue) carries(e *history.Entry) bool {
 	isIt := func(o *outgoing) bool { return o.entry == e }
 	return slices.ContainsFunc(q.channel.link.writer.flying, func(f flown) bool { return f.entry == e }) ||
 		(q.laden || q.channel.pushBack.asked()) && (slices.ContainsFunc(q.lanes[liveLane], isIt) || slices.ContainsFunc(q.lanes[largeLane], isIt))
@@ -469,7 +472,7 @@ func (q *sendQueue) carries(e *entry) bool {
 func (wr *writer) land() {
 	for len(wr.flying) > 0 && wr.flying[0].offset <= wr.path.Arrived() {
 		e := wr.flying[0].entry
-		e.scope.s.outbox.arrived(e)
+		spaceOf(e.Scope.Space).outbox.arrived(e)
 		wr.flying[0], wr.flying = flown{}, wr.flying[1:]
 	}
 	if len(wr.flying) == 0 {

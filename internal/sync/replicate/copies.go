@@ -11,6 +11,8 @@ import (
 
 // Copies counts the spaces that a node hosts, by how they stand as far as it can see.
 type Copies struct {
+	// Parked counts the hosted spaces for which this release is too old.
+	Parked int
 	Hosted int
 	// Short have a host that is out of reach, full or still being filled, or have lost one and have no other.
 	Short int
@@ -41,6 +43,7 @@ func (n *Node) Copies() (all Copies) {
 		count(&all.Short, s.lostAHost() || slices.ContainsFunc(s.graph.Hosts(), func(id identity.DeviceID) bool { return !isFilled(s.standingOf(id)) }))
 		count(&all.WithoutMajority, !voters.Majority(answering))
 		count(&all.Released, s.fresh.Released())
+		count(&all.Parked, s.outdated.parked)
 		count(&all.Full, s.room.short())
 	}
 	return all
@@ -54,7 +57,7 @@ func (n *Node) LedRosters(up map[identity.DeviceID]bool) (rosters [][]identity.D
 	for _, s := range n.order {
 		if s.host && !slices.ContainsFunc(s.graph.Hosts(), func(id identity.DeviceID) bool {
 			inReach := slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.peer == id && c.link.well() })
-			return codec.CompareIDs(id, n.self) < 0 && (s.standingOf(id)&^protocol.Declined != 0 || !inReach && up[id])
+			return codec.CompareIDs(id, n.self) < 0 && (s.standingOf(id)&^(protocol.Declined|protocol.Parked) != 0 || !inReach && up[id])
 		}) {
 			rosters = append(rosters, slices.Clone(s.graph.Hosts()))
 		}
@@ -73,7 +76,7 @@ func (n *Node) Queues() map[identity.DeviceID]time.Duration {
 	defer n.unlock()
 	queues := map[identity.DeviceID]time.Duration{}
 	for _, l := range n.links {
-		if lv := &l.liveness; n.now.Sub(lv.echoAt) < 4*pingAfter {
+		if lv := &l.liveness; n.now.Sub(lv.wordAt()) < 4*pingAfter {
 			queues[l.peer] = max(queues[l.peer], lv.roundTrip-lv.leastTrip)
 		}
 	}

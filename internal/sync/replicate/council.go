@@ -173,7 +173,7 @@ func (cl *council) carry(m authority.Motion) error {
 // filledLearner reports whether this node is a learner that has all that its host has.
 // That host need not be current, which it may be only once the dead one has been dismissed.
 func (s *space) filledLearner() bool {
-	if !s.n.cfg.Community || s.host || s.graph == nil || !s.graph.IsLearner(s.n.self) || s.blobs.absent > 0 || s.room.short() {
+	if !s.n.cfg.Community || s.host || s.graph == nil || !s.graph.IsLearner(s.n.self) || s.Blobs.Absent > 0 || s.room.short() {
 		return false
 	}
 	primary, state := s.routes.primary, s.fresh.Overall(s.n.now).State

@@ -2,12 +2,15 @@ package replicate
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/layout"
 )
 
 // Cuts follows the records that take access away: it waits for the hosts to confirm them, and takes an admin's review of late ones.
@@ -25,7 +28,7 @@ func (cs *Cuts) Release(id authority.SpaceID) error {
 		return err
 	}
 	if s.host {
-		if _, err := n.disk.append(releaseMark(id, true)); err != nil {
+		if _, err := n.disk.append(layout.ReleaseMark(id, true)); err != nil {
 			return err
 		}
 		if s.elections.forked() {
@@ -96,6 +99,7 @@ func (cs *Cuts) AwaitConfirmed(ctx context.Context, id authority.SpaceID, record
 			}
 			if p := watched[record]; p != nil {
 				out.Confirmed, out.HeldBy, out.Unheard = out.Confirmed && p.confirmed, p.keptBy(), append(out.Unheard, p.unheard...)
+				out.NeedsAdmin = out.NeedsAdmin || len(p.unheard) > 0 && s.terms().NeedsAdmin(record, s.n.self)
 			}
 			if s.graph.IsVoid(record) {
 				out.Confirmed, out.Void = false, true
@@ -108,20 +112,20 @@ func (cs *Cuts) AwaitConfirmed(ctx context.Context, id authority.SpaceID, record
 // AwaitItemConfirmed is AwaitConfirmed for an item, which may be another device's.
 func (cs *Cuts) AwaitItemConfirmed(ctx context.Context, id authority.SpaceID, version item.ID) (Confirmation, error) {
 	n := cs.node
-	var e *entry
+	var e *history.Entry
 	defer func() { _ = n.Writes.stopAwaiting(e) }() // Not being confirmed is no error.
 	return cs.awaitConfirmation(ctx, id, func(s *space) (Confirmation, *broadcast, error) {
 		if e == nil {
 			var err error
-			if e, err = n.readable(id, version); err != nil {
+			if e, err = n.history.Readable(id, version); err != nil {
 				return Confirmation{}, nil, err
 			}
-			if n.disk.wantSyncTo(e.ref); !e.own() {
+			if n.disk.wantSyncTo(e.Ref); !e.Own() {
 				s.outbox.track(e)
 			}
-			s.outbox.retry.start(s, 0)
+			s.outbox.retry.Start(s.wakeIn(0))
 		}
-		if e.erased && !s.itemConfirmed(e) {
+		if e.Erased && !s.itemConfirmed(e) {
 			return Confirmation{}, nil, ErrErased
 		}
 		return Confirmation{Confirmed: s.itemConfirmed(e)}, n.Writes.awaiting(e), nil
@@ -181,4 +185,17 @@ func (cs *Cuts) Needed(id authority.SpaceID) bool {
 	n.lock()
 	defer n.unlock()
 	return n.spaces[id] != nil && n.spaces[id].needed()
+}
+
+// NoteRetiring comes before a new notice leaves this device. In a space without hosts, any record that relays it dates from now.
+func (cs *Cuts) NoteRetiring(notice identity.Retirement) {
+	n := cs.node
+	n.lock()
+	defer n.unlock()
+	key := sha256.Sum256(notice.Marshal())
+	for _, s := range n.order {
+		if _, known := s.Moments.Made[key]; !known && s.graph != nil && s.Hostless() {
+			s.MarkMoment(history.MadeAt, key[:])
+		}
+	}
 }

@@ -8,14 +8,17 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/base/flat"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/layout"
 	"harborline/internal/sync/protocol"
 )
 
 // What is damaged is unknown, and not absent. That lasts until it is repaired, or until the space
-// has been current for missingAfter, by when the peers in reach have had their turn to supply it.
+// has been current for MissingAfter, by when the peers in reach have had their turn to supply it.
 
 // ErrBeyondRepair is ErrDamaged, for an item that no peer has supplied in its turn. One still may.
 var ErrBeyondRepair = fmt.Errorf("%w, but none in reach has it", ErrDamaged)
@@ -25,7 +28,7 @@ var errVanished = fmt.Errorf("%w: entries are missing from the disk, and only an
 // damage is what a space expects other peers to repair.
 type damage struct {
 	// awaited are the damaged items. Some may have been repaired or erased since.
-	awaited map[*entry]bool
+	awaited map[*history.Entry]bool
 	// vanished is set if the store has lost whole entries, of which nothing says what they were.
 	vanished bool
 	// stranded is set if items were found to lack one that they need.
@@ -37,26 +40,21 @@ type damage struct {
 }
 
 // found follows a failed read.
-func (d *damage) found(e *entry) {
-	s := e.scope.s
-	if e.damaged {
+func (d *damage) found(e *history.Entry) {
+	s := spaceOf(e.Scope.Space)
+	if e.Damaged {
 		return
 	}
-	if e.setDamaged(true); e.dispensable() {
+	if e.SetDamaged(true); e.Dispensable() {
 		return
 	}
-	if !d.foundAt.IsZero() && s.n.now.Sub(d.foundAt) < missingAfter {
-		d.failingUntil = s.wakeIn(2 * missingAfter)
+	if !d.foundAt.IsZero() && s.n.now.Sub(d.foundAt) < history.MissingAfter {
+		d.failingUntil = s.wakeIn(2 * history.MissingAfter)
 	}
-	put(&d.awaited, e, true)
-	d.askForEnvelopes(e.scope)
-	d.foundAt, d.reviewAt = s.n.now, s.wakeIn(missingAfter)
+	collect.Put(&d.awaited, e, true)
+	d.askForEnvelopes(e.Scope)
+	d.foundAt, d.reviewAt = s.n.now, s.wakeIn(history.MissingAfter)
 	s.wakeChannels()
-}
-
-// dispensable reports whether an item is another device's envelope, on a device. Nobody may send it here, and it is made again if it is asked for.
-func (e *entry) dispensable() bool {
-	return e.kind == item.Envelope && !e.scope.s.host && !slices.Contains(e.scope.ownEnvelopes, e)
 }
 
 // resume follows the reading of the store.
@@ -64,12 +62,12 @@ func (d *damage) resume(s *space) {
 	if s.n.cfg.Store.Recovery().Lost > 0 {
 		d.setVanished(s, true)
 	}
-	d.stranded, d.reviewAt = len(s.stranded) > 0, s.n.now.Add(missingAfter)
+	d.stranded, d.reviewAt = len(s.Stranded) > 0, s.n.now.Add(history.MissingAfter)
 }
 
 func (d *damage) setVanished(s *space, vanished bool) {
 	d.vanished = vanished
-	s.n.disk.remember(flat.AppendBool(meta(tagVanished, s.id, 1), vanished))
+	s.n.disk.remember(flat.AppendBool(layout.Meta(layout.TagVanished, s.id, 1), vanished))
 }
 
 // becameCurrent follows a comparison that has brought whatever other peers have.
@@ -78,19 +76,19 @@ func (d *damage) becameCurrent(s *space) {
 		d.setVanished(s, false)
 	}
 	if d.expected(s) {
-		d.reviewAt = s.wakeIn(missingAfter)
-		for _, sc := range s.scopes {
+		d.reviewAt = s.wakeIn(history.MissingAfter)
+		for _, sc := range s.Scopes {
 			d.askForEnvelopes(sc)
 		}
 	}
 }
 
 // askForEnvelopes asks for this device's damaged ones, which no comparison brings.
-func (d *damage) askForEnvelopes(sc *scope) {
-	damaged := slices.DeleteFunc(slices.Clone(sc.ownEnvelopes), func(e *entry) bool { return !e.damaged || !d.awaited[e] })
-	for batch := range slices.Chunk(ids(damaged), protocol.MaxIDs) {
-		for _, c := range sc.s.channels {
-			if c.serves() && c.shares(sc.main) {
+func (d *damage) askForEnvelopes(sc *history.Scope) {
+	damaged := slices.DeleteFunc(slices.Clone(sc.OwnEnvelopes), func(e *history.Entry) bool { return !e.Damaged || !d.awaited[e] })
+	for batch := range slices.Chunk(history.IDs(damaged), protocol.MaxIDs) {
+		for _, c := range spaceOf(sc.Space).channels {
+			if c.serves() && c.shares(sc.Main) {
 				c.want(batch)
 			}
 		}
@@ -99,7 +97,7 @@ func (d *damage) askForEnvelopes(sc *scope) {
 
 // expected reports whether the repair of a known item is.
 func (d *damage) expected(s *space) bool {
-	return len(d.awaited) > 0 || d.stranded && len(s.stranded) > 0
+	return len(d.awaited) > 0 || d.stranded && len(s.Stranded) > 0
 }
 
 func (d *damage) tick(s *space) {
@@ -110,7 +108,7 @@ func (d *damage) tick(s *space) {
 	if len(d.awaited) == 0 && !d.stranded {
 		return
 	}
-	maps.DeleteFunc(d.awaited, func(e *entry, _ bool) bool { return !e.damaged || e.erased || !e.scope.held })
+	maps.DeleteFunc(d.awaited, func(e *history.Entry, _ bool) bool { return !e.Damaged || e.Erased || !e.Scope.Held })
 	if !d.expected(s) || s.standing.told.state == freshness.Current && s.due(d.reviewAt) {
 		d.awaited, d.stranded = nil, false
 		s.wakeChannels()
@@ -129,12 +127,12 @@ func (d *damage) claims(s *space, st protocol.Standing) protocol.Standing {
 }
 
 // awaitRepair gives other peers a few seconds to replace a damaged item, and reports whether they have.
-func (n *Node) awaitRepair(e *entry) (repaired bool) {
+func (n *Node) awaitRepair(e *history.Entry) (repaired bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), parkFor)
 	defer cancel()
 	_ = n.wait(ctx, func() (*broadcast, error) {
-		s := e.scope.s
-		if repaired = !e.damaged; repaired || n.cfg.NeverWait || !e.scope.held || !s.damage.awaited[e] || n.now.Sub(s.damage.foundAt) >= parkFor ||
+		s := spaceOf(e.Scope.Space)
+		if repaired = !e.Damaged; repaired || n.cfg.NeverWait || !e.Scope.Held || !s.damage.awaited[e] || n.now.Sub(s.damage.foundAt) >= parkFor ||
 			!slices.ContainsFunc(s.channels, (*channel).serves) {
 			return nil, nil
 		}
@@ -149,7 +147,7 @@ func (rd *Reader) Vanished(space authority.SpaceID, scope authority.ScopeID) err
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	if sc := n.openScope(space, scope); sc != nil && sc.s.damage.vanished && n.cfg.Store.HasLoss() {
+	if sc := n.history.OpenScope(space, scope); sc != nil && spaceOf(sc.Space).damage.vanished && n.cfg.Store.HasLoss() {
 		return errVanished
 	}
 	return nil
@@ -160,14 +158,14 @@ func (rd *Reader) Unlisted(space authority.SpaceID, scope authority.ScopeID) err
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	sc := n.openScope(space, scope)
+	sc := n.history.OpenScope(space, scope)
 	if sc == nil {
 		return nil
-	} else if sc.s.damage.vanished {
+	} else if spaceOf(sc.Space).damage.vanished {
 		return errVanished
 	}
-	for _, st := range sc.s.allStranded() {
-		if it := st.item; sc.s.damage.stranded && it.Kind == item.Version && it.Scope == scope && n.openDocument(space, it.Resource) == nil && !sc.condemns(it) {
+	for _, st := range sc.Space.AllStranded() {
+		if it := st.Item; spaceOf(sc.Space).damage.stranded && it.Kind == item.Version && it.Scope == scope && n.history.OpenDocument(space, it.Resource) == nil && !sc.Condemns(it) {
 			return fmt.Errorf("the document %s cannot be read: %w", it.Resource, ErrDamaged)
 		}
 	}

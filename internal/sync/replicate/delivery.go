@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -23,17 +24,17 @@ func (d spaceDelivery) withdraw(unwanted func(*outgoing) bool) {
 	}
 }
 
-func (o *outgoing) erased() bool { return o.entry != nil && o.entry.erased && !o.remnant }
+func (o *outgoing) erased() bool { return o.entry != nil && o.entry.Erased && !o.remnant }
 
 // withdrawErased stops the sending of stored items that have been erased, other than as remnants.
 func (d spaceDelivery) withdrawErased() { d.withdraw((*outgoing).erased) }
 
 // withdrawCondemned is withdrawErased, and also stops the versions that a scope's orders condemn while they are passing through.
-func (d spaceDelivery) withdrawCondemned(sc *scope) {
+func (d spaceDelivery) withdrawCondemned(sc *history.Scope) {
 	d.withdraw(func(o *outgoing) bool {
 		if o.unfinished() { // Only the last piece has the entry, and a host passes the others on before it has one.
-			return o.item().Scope == sc.id && sc.condemns(o.item()) ||
-				slices.ContainsFunc(sc.erasures.limbo, func(e *entry) bool { return e.id == o.id() })
+			return o.item().Scope == sc.ID && sc.Condemns(o.item()) ||
+				slices.ContainsFunc(sc.Erasures.Limbo, func(e *history.Entry) bool { return e.ID == o.id() })
 		}
 		return o.erased()
 	})
@@ -45,13 +46,13 @@ func (d spaceDelivery) withdrawDestroyed() {
 }
 
 // withdrawScope forgets what is in memory to be sent of a scope.
-func (d spaceDelivery) withdrawScope(sc *scope) {
-	d.withdraw(func(o *outgoing) bool { it := o.item(); return it != nil && it.Scope == sc.id })
-	d.s.asking.table.Lost(d.s.n.now, sc.id)
+func (d spaceDelivery) withdrawScope(sc *history.Scope) {
+	d.withdraw(func(o *outgoing) bool { it := o.item(); return it != nil && it.Scope == sc.ID })
+	d.s.asking.table.Lost(d.s.n.now, sc.ID)
 }
 
 // doubt is channelDelivery.doubt for every channel.
-func (d spaceDelivery) doubt(sc *scope) {
+func (d spaceDelivery) doubt(sc *history.Scope) {
 	for _, c := range d.s.channels {
 		c.delivery().doubt(sc)
 	}
@@ -70,22 +71,24 @@ type channelDelivery struct{ c *channel }
 func (c *channel) delivery() channelDelivery { return channelDelivery{c} }
 
 // fetchAgain sees to it that, after a while, this node is offered what it lacks of a set.
-func (d channelDelivery) fetchAgain(set *itemSet, in time.Duration) { d.c.compare.book(set, in) }
+func (d channelDelivery) fetchAgain(set *history.ItemSet, in time.Duration) {
+	d.c.compare.book(set, in)
+}
 
 // doubt says that items of a scope were turned away. The two ends are not in step until those have been offered again.
-func (d channelDelivery) doubt(sc *scope) { d.c.compare.setAside(sc.main) }
+func (d channelDelivery) doubt(sc *history.Scope) { d.c.compare.setAside(sc.Main) }
 
 // resend pushes a recent write of this node's, and asks for a receipt.
-func (d channelDelivery) resend(e *entry) { d.c.queue.resend(e) }
+func (d channelDelivery) resend(e *history.Entry) { d.c.queue.resend(e) }
 
 // sendStored sends items from the store, ahead of any backlog.
-func (d channelDelivery) sendStored(list []*entry) { d.c.queue.addStored(storedLane, list, 0) }
+func (d channelDelivery) sendStored(list []*history.Entry) { d.c.queue.addStored(storedLane, list, 0) }
 
 // sendBacklog sends items that a comparison has left out. A large one yields as it would have there.
-func (d channelDelivery) sendBacklog(list []*entry) {
+func (d channelDelivery) sendBacklog(list []*history.Entry) {
 	size := 0
 	for _, e := range list {
-		size += int(e.size)
+		size += int(e.Size)
 	}
 	if size > item.MaxPayload {
 		d.c.queue.addStored(bulkLane, list, protocol.Bulk)
@@ -115,7 +118,7 @@ func (d channelDelivery) withdrawReceipts(unwanted func(*protocol.Receipt) bool)
 }
 
 // withdrawBlobs stops the sending of a version whose blobs have been dropped.
-func (d channelDelivery) withdrawBlobs(e *entry) { d.c.queue.dropPieces(e.id) }
+func (d channelDelivery) withdrawBlobs(e *history.Entry) { d.c.queue.dropPieces(e.ID) }
 
 // fromCarrier reports whether the other end only passes on what a host has stored.
 func (d channelDelivery) fromCarrier() bool { return d.c.feed.fromCarrier() }

@@ -7,7 +7,9 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
+	"harborline/internal/sync/pace"
 )
 
 // Dial is a connection that the node wants. Answer it with Attach or DialFailed.
@@ -66,21 +68,21 @@ func (dl *dialer) retryAt(r *remote, ceiling time.Duration) time.Time {
 	}
 	longest := awayBackoffs * ceiling
 	if r.probeAt.IsZero() {
-		r.probeAt = earlier(later(dl.nextProbe[ceiling], dl.node.now), r.at.Add(longest))
-		put(&dl.nextProbe, ceiling, r.probeAt.Add(probeEvery))
+		r.probeAt = pace.Earlier(pace.Later(dl.nextProbe[ceiling], dl.node.now), r.at.Add(longest))
+		collect.Put(&dl.nextProbe, ceiling, r.probeAt.Add(probeEvery))
 	}
 	if wait = ceiling; r.failures > awayAfter {
 		wait = longest
 	}
-	return later(r.at.Add(time.Duration(r.spread*float64(wait))), r.probeAt)
+	return pace.Later(r.at.Add(time.Duration(r.spread*float64(wait))), r.probeAt)
 }
 
 // retryAll follows the return of a peer that was long out of reach. What cut it off may have cut off the others.
-// An attempt that began before then may hang for seconds more, so it is not waited for.
-func (dl *dialer) retryAll() {
+// An attempt that began before then may hang for seconds more, so it is not waited for once it has taken longer than a connection just did.
+func (dl *dialer) retryAll(took time.Duration) {
 	for _, peer := range slices.SortedFunc(maps.Keys(dl.remotes), codec.CompareIDs) {
 		r := dl.remotes[peer]
-		if r.dialing && r.unreached && r.overtaken == 0 && dl.node.now.Sub(r.at) >= grace+dl.node.slack() && len(r.waiting) > 0 {
+		if r.dialing && r.unreached && r.overtaken == 0 && dl.node.now.Sub(r.at) > min(took, grace)+dl.node.slack() && len(r.waiting) > 0 {
 			r.overtaken++
 			dl.dial(r, Dial{Space: r.waiting[0].id, Peer: peer, Direct: r.direct})
 		}
@@ -105,8 +107,11 @@ func (dl *dialer) dial(r *remote, d Dial) {
 func (n *Node) Dials() []Dial {
 	n.lock()
 	defer n.unlock()
-	dials := n.dialer.wanted
-	n.dialer.wanted = nil
+	return n.dialer.take()
+}
+
+func (dl *dialer) take() (dials []Dial) {
+	dials, dl.wanted = dl.wanted, nil
 	return dials
 }
 
@@ -131,7 +136,7 @@ func (n *Node) DialFailed(peer identity.DeviceID) {
 func (dl *dialer) calledBy(peer identity.DeviceID) {
 	if r := dl.remotes[peer]; r != nil && r.longUnreached() {
 		r.unreached = false
-		dl.retryAll()
+		dl.retryAll(grace)
 	}
 }
 
@@ -153,7 +158,7 @@ func (dl *dialer) connected(l *Link) {
 	returned := r.longUnreached()
 	r.unreached, r.probeAt = false, time.Time{}
 	if dl.settle(r, l); returned {
-		dl.retryAll()
+		dl.retryAll(dl.node.now.Sub(r.at))
 	}
 }
 

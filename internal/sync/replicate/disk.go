@@ -11,6 +11,11 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/store"
 )
 
@@ -31,10 +36,10 @@ type disk struct {
 	unwritten []unwritten
 	owed      []owedReceipt
 	waiting   []syncWait
-	marks     latestMarks
-	removals  []removal
+	marks     layout.LatestMarks
+	removals  []history.Removal
 	// unread are the scopes that are being proofread.
-	unread []*scope
+	unread []*history.Scope
 	// unindexed is set when a segment has filled up, until Sweep has the store index it.
 	unindexed bool
 	// unanchored is set from a cut until the store has made sure that no copy from before it could
@@ -96,19 +101,7 @@ func (d *disk) wantsAnchor(now time.Time) bool {
 }
 
 func (d *disk) wantsSweep(now time.Time) bool {
-	return (len(d.removals)+len(d.unread) > 0 || d.unindexed || d.wantsAnchor(now) || d.node.archiver.wanted()) && !now.Before(d.sweepAt)
-}
-
-// removal is entries to remove from the store, and what to do once they are gone.
-type removal struct {
-	refs []store.Ref
-	done func()
-	// lost is set if they are a lost scope's, so that nothing need reach the disk first.
-	lost bool
-	// secret is set if a person asked for them to be erased, so that the archive's free pages are overwritten too.
-	secret bool
-	// strip, if set, is an item that is first to be stored again without its blobs.
-	strip location
+	return (len(d.removals)+len(d.unread) > 0 || d.unindexed || d.wantsAnchor(now) || d.node.history.Archiver.Wanted()) && !now.Before(d.sweepAt)
 }
 
 // append buffers an entry. It is synced soon, or at once after wantSync.
@@ -126,7 +119,7 @@ func (d *disk) append(meta []byte, body ...[]byte) (store.Ref, error) {
 		return 0, fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	d.last = ref
-	d.marks.note(d, meta, ref)
+	d.noteMark(meta, ref)
 	d.unsynced += len(meta)
 	for _, piece := range body {
 		d.unsynced += len(piece)
@@ -135,6 +128,20 @@ func (d *disk) append(meta []byte, body ...[]byte) (store.Ref, error) {
 		d.wantSync()
 	}
 	return ref, nil
+}
+
+// noteMark follows the writing of an entry, or the reading of it at the start.
+func (d *disk) noteMark(meta []byte, ref store.Ref) {
+	if spent := d.marks.Note(meta, ref); len(spent) > 0 {
+		d.remove(history.Removal{Refs: spent})
+	}
+}
+
+// dropMarks removes all those about a subject, which a full disk allows too.
+func (d *disk) dropMarks(subject []byte) {
+	for refs := range slices.Chunk(d.marks.Drop(subject), store.ErasableWhenFull) {
+		d.remove(history.Removal{Refs: refs, Lost: true})
+	}
 }
 
 // remember appends a mark whose loss would only cost a repeated question.
@@ -156,14 +163,14 @@ func (d *disk) storeMark(mark []byte) {
 
 // storeRecord appends a record, or keeps it for later if the disk is full.
 func (s *space) storeRecord(r *authority.Record) store.Ref {
-	n, d, tag := s.n, &s.n.disk, tagRecord
+	n, d, tag := s.n, &s.n.disk, layout.TagRecord
 	if p := s.pending.find(r.ID()); p != nil && p.trusted {
-		tag = tagTrustedRecord
+		tag = layout.TagTrustedRecord
 	} else if p != nil {
-		tag = tagPendingRecord
+		tag = layout.TagPendingRecord
 	}
 	if len(d.unwritten) == 0 {
-		if ref, err := n.disk.append(meta(tag, s.id, 0), r.Bytes()); err == nil {
+		if ref, err := n.disk.append(layout.Meta(tag, s.id, 0), r.Bytes()); err == nil {
 			if r.IsCut() || r.Kind() == authority.KindRoster {
 				// Where there are hosts, a device serves only on their word, whatever it has forgotten.
 				d.lastCut, d.unanchored = ref, d.unanchored || s.host || s.pending.voters().Len() == 0
@@ -199,12 +206,12 @@ func (d *disk) syncWithin(wait time.Duration, ref store.Ref) {
 		d.wantSyncTo(ref)
 		return
 	}
-	d.lazyAt = earlier(d.lazyAt, d.node.now.Add(wait))
+	d.lazyAt = pace.Earlier(d.lazyAt, d.node.now.Add(wait))
 	d.node.wakeAt(d.lazyAt)
 }
 
 func (d *disk) tick() {
-	d.node.archiver.tick()
+	d.node.history.Archiver.Tick()
 	d.refreshNote()
 	if d.node.reached(d.lazyAt) {
 		d.lazyAt = time.Time{}
@@ -255,12 +262,12 @@ func (n *Node) Commit() {
 	d.err, d.durable = nil, max(d.durable, ref)
 	d.noteDurable()
 	d.unsynced -= bytes
-	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
+	n.audit(observe.Audit{Kind: observe.AuditDurable, Ref: d.durable})
 	n.disk.payReceipts()
 	for ; len(d.waiting) > 0 && d.waiting[0].ref <= d.durable; d.waiting = d.waiting[1:] {
 		d.waiting[0].then()
 	}
-	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor(n.now) || n.archiver.wanted() {
+	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor(n.now) || n.history.Archiver.Wanted() {
 		n.wakeAt(n.now)
 	}
 	if d.wanted <= d.durable && d.unsynced < syncAtBytes { // The count can be too high, until the next commit.
@@ -289,7 +296,7 @@ func (d *disk) retryUnwritten() {
 		if r := u.record; r == nil {
 			d.storeMark(u.mark)
 		} else if ref := n.spaces[r.Space()].storeRecord(r); ref != 0 {
-			n.audit(Audit{Kind: AuditRecord, Space: r.Space(), Record: r, Void: n.spaces[r.Space()].graph.IsVoid(r.ID()), Ref: ref})
+			n.audit(observe.Audit{Kind: observe.AuditRecord, Space: r.Space(), Record: r, Void: n.spaces[r.Space()].graph.IsVoid(r.ID()), Ref: ref})
 		}
 	}
 	if len(d.unwritten) < len(list) {
@@ -334,9 +341,9 @@ func (n *Node) Throttle(ctx context.Context) error {
 }
 
 // discard removes an entry that a later one replaces.
-func (d *disk) discard(ref store.Ref) { d.remove(removal{refs: []store.Ref{ref}}) }
+func (d *disk) discard(ref store.Ref) { d.remove(history.Removal{Refs: []store.Ref{ref}}) }
 
-func (d *disk) remove(e removal) {
+func (d *disk) remove(e history.Removal) {
 	d.removals = append(d.removals, e)
 	d.node.wakeAt(d.node.now)
 }
@@ -348,8 +355,8 @@ func (n *Node) Sweep() {
 	defer n.disk.proofread()
 	n.lock()
 	list, unindexed := n.disk.removals, n.disk.unindexed
-	n.disk.removals, n.disk.unindexed, n.archiver.arrears.sweeping = nil, false, true
-	reanchor, release := n.disk.wantsAnchor(n.now), n.archiver.wanted() && n.archiver.mustRelease()
+	n.disk.removals, n.disk.unindexed, n.history.Archiver.Arrears.Sweeping = nil, false, true
+	reanchor, release := n.disk.wantsAnchor(n.now), n.history.Archiver.Wanted() && n.history.Archiver.MustRelease()
 	if reanchor {
 		n.disk.unanchored, n.disk.anchorAt = false, n.now.Add(anchorEvery)
 	}
@@ -366,19 +373,19 @@ func (n *Node) Sweep() {
 	if unindexed {
 		n.cfg.Store.Index()
 	}
-	defer n.archiver.pay(n.archiver.grow())
+	defer n.history.Archiver.Pay(n.history.Archiver.Grow())
 	if len(list) == 0 && !release {
 		return
 	}
 	for i := range list {
 		e := &list[i]
-		if e.strip.entry != nil {
-			e.refs, e.strip = n.Budget.strip(e.strip), location{}
+		if e.Strip.Entry != nil {
+			e.Refs, e.Strip = n.Budget.strip(e.Strip), history.Location{}
 		}
 	}
 	// The cut, or the copy that replaces these, goes to disk first.
 	durable, syncErr := n.cfg.Store.Sync()
-	list, err := n.archiver.release(list, durable)
+	list, err := n.history.Archiver.Release(list, durable)
 	if err == nil {
 		err = n.disk.erase(list, syncErr)
 	}
@@ -392,8 +399,8 @@ func (n *Node) Sweep() {
 		return
 	}
 	for _, e := range list {
-		if e.done != nil {
-			e.done()
+		if e.Done != nil {
+			e.Done()
 		}
 	}
 }
@@ -412,17 +419,17 @@ func (d *disk) retryIfRefusing() {
 }
 
 // erase has the store remove entries. syncErr is why it could not first be synced, if it could not.
-func (d *disk) erase(list []removal, syncErr error) error {
+func (d *disk) erase(list []history.Removal, syncErr error) error {
 	n := d.node
 	var refs []store.Ref
 	for _, e := range list {
-		refs = append(refs, e.refs...)
+		refs = append(refs, e.Refs...)
 	}
 	if syncErr != nil {
 		d.removeDurable(list)
 	}
 	err := errors.Join(syncErr, n.cfg.Store.Erase(refs))
-	if file := n.archiver.file; err == nil && file != nil {
+	if file := n.cfg.Archive; err == nil && file != nil {
 		for _, ref := range refs {
 			file.NoteAbsent(ref, ref)
 		}
@@ -432,15 +439,15 @@ func (d *disk) erase(list []removal, syncErr error) error {
 
 // removeDurable makes room on a full disk, where an erasure could not otherwise begin: it has to write what is
 // buffered first. It takes what lost scopes have on the disk already, in pieces whose intents need no room.
-func (d *disk) removeDurable(list []removal) {
+func (d *disk) removeDurable(list []history.Removal) {
 	n := d.node
 	n.lock()
 	durable := d.durable
 	n.unlock()
 	for _, e := range list {
-		end, _ := slices.BinarySearch(e.refs, durable+1)
-		for piece := range slices.Chunk(e.refs[:end], store.ErasableWhenFull) {
-			if !e.lost || n.cfg.Store.Erase(piece) != nil {
+		end, _ := slices.BinarySearch(e.Refs, durable+1)
+		for piece := range slices.Chunk(e.Refs[:end], store.ErasableWhenFull) {
+			if !e.Lost || n.cfg.Store.Erase(piece) != nil {
 				break
 			}
 		}
@@ -468,4 +475,23 @@ func (d *disk) wasLost() bool {
 	n := d.node
 	found := n.cfg.Store.Recovery()
 	return (found.Created || found.Restored || found.Lost > 0) && n.now.Sub(n.born) < freshness.Patience
+}
+
+// noteRepair has every later receipt wait for an entry. That is an old one if it was stranded.
+func (d *disk) noteRepair(ref store.Ref) { d.lastRepair = max(d.lastRepair, ref) }
+
+// awaitArchiver follows the reading of an item of history from a connection.
+func (n *Node) awaitArchiver(ctx context.Context, it *item.Item) {
+	patience := n.history.Archiver.Owe(it)
+	if patience <= 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = n.wait(ctx, func() (*broadcast, error) { // The connection goes on either way.
+		if n.history.Archiver.Arrears.Until.IsZero() {
+			return nil, nil
+		}
+		return &n.progress, nil
+	})
 }

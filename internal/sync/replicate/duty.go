@@ -3,6 +3,10 @@ package replicate
 import (
 	"slices"
 	"time"
+
+	"harborline/internal/base/collect"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/pace"
 )
 
 // maxDutyRetry is the longest wait before a duty is tried again. Each try may fill the disk for a moment.
@@ -12,7 +16,7 @@ const maxDutyRetry = 30 * time.Second
 // writes before their scope is erased. If the observer calls [Event.Fail], it gets the event again later.
 // No duty is stored: each follows from what is, so a start finds it again.
 type duty struct {
-	event Event
+	event observe.Event
 	// needed reports whether it is still worth trying, and done follows once it is done or is not.
 	needed func() bool
 	done   func()
@@ -26,13 +30,6 @@ type duty struct {
 // duties are those of one space that are not done yet.
 type duties struct{ list []*duty }
 
-// Fail says that the observer could not do what the event asks of it. A nil error says nothing.
-func (e Event) Fail(err error) {
-	if err != nil && e.failure != nil {
-		*e.failure = err
-	}
-}
-
 func (ds *duties) add(s *space, d *duty) {
 	ds.list = append(ds.list, d)
 	ds.try(s, d)
@@ -40,20 +37,20 @@ func (ds *duties) add(s *space, d *duty) {
 
 func (ds *duties) try(s *space, d *duty) {
 	e := d.event
-	e.failure, d.retryAt = new(error), time.Time{}
-	e.handled = func() {
-		if d.failure = *e.failure; d.failure == nil {
+	e.Failure, d.retryAt = new(error), time.Time{}
+	e.Handled = func() {
+		if d.failure = *e.Failure; d.failure == nil {
 			ds.end(d)
 			return
 		}
-		d.wait = min(max(2*d.wait, retryEvery), maxDutyRetry)
+		d.wait = min(max(2*d.wait, pace.RetryEvery), maxDutyRetry)
 		d.retryAt = s.wakeIn(d.wait)
 	}
 	s.n.emit(e)
 }
 
 func (ds *duties) end(d *duty) {
-	ds.list = remove(ds.list, d)
+	ds.list = collect.Remove(ds.list, d)
 	d.done()
 }
 

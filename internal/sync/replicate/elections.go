@@ -9,6 +9,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/election"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/layout"
 	"harborline/internal/sync/protocol"
 )
 
@@ -297,7 +298,7 @@ func (e elector) Keep(p election.Pledge) bool {
 	if p.SignedIn == p.Promised {
 		s.elections.noteUnproven(p.After)
 	}
-	d.storeMark(p.AppendTo(meta(tagElection, s.id, 0)))
+	d.storeMark(p.AppendTo(layout.Meta(layout.TagElection, s.id, 0)))
 	s.elections.stored, s.pending.lastRecord, d.lastCut = p, d.last, d.last
 	s.restep()
 	s.wakeChannels()

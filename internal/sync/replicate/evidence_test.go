@@ -33,7 +33,7 @@ func openHost(t *testing.T) *space {
 	n, err := Open(Config{Device: host, Store: log, Community: true})
 	check(err)
 	check(n.ImportRecords(append([]*authority.Record{genesis}, records...)))
-	if !n.spaces[g.Space()].signsAsHost() {
+	if !n.spaces[g.Space()].SignsAsHost() {
 		t.Fatal("it is no host")
 	}
 	return n.spaces[g.Space()]
@@ -46,13 +46,13 @@ func TestAReceiptCostsAHostNoMoreForThoseThatItHas(t *testing.T) {
 		m := &protocol.Dated{IDs: make([]item.ID, 1)}
 		made++
 		binary.BigEndian.PutUint64(m.Signature[:], made)
-		s.evidence.take(&protocol.Evidence{Dated: m})
+		s.Evidence.Take(&protocol.Evidence{Dated: m})
 	}
 	first := testing.AllocsPerRun(10, take)
 	for range 1000 {
 		take()
 	}
-	if later := testing.AllocsPerRun(10, take); len(s.evidence.list) < 1000 || later > first+2 {
-		t.Errorf("a receipt took %v allocations at first, and %v beside %d others", first, later, len(s.evidence.list))
+	if later := testing.AllocsPerRun(10, take); len(s.Evidence.List) < 1000 || later > first+2 {
+		t.Errorf("a receipt took %v allocations at first, and %v beside %d others", first, later, len(s.Evidence.List))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 )
 
@@ -12,7 +13,7 @@ import (
 
 // expedite takes items that were asked for out of the backlog, each with the earlier ones of its document.
 // It returns what to send now, which leaves out those that must keep their place, and which of it has moved.
-func (b *backlog) expedite(wanted []*entry) (now, moved []*entry) {
+func (b *backlog) expedite(wanted []*history.Entry) (now, moved []*history.Entry) {
 	if !b.owes() {
 		return wanted, nil
 	}
@@ -36,9 +37,9 @@ func (b *backlog) expedite(wanted []*entry) (now, moved []*entry) {
 }
 
 // owedUpTo returns what the backlog has of an item's document, up to that item, and whether the item can go ahead of the rest.
-func (b *backlog) owedUpTo(e *entry) (past []*entry, movable bool) {
-	related := func(other *entry) bool {
-		return other == e || other != nil && e.doc != nil && other.doc == e.doc && other.seq < e.seq
+func (b *backlog) owedUpTo(e *history.Entry) (past []*history.Entry, movable bool) {
+	related := func(other *history.Entry) bool {
+		return other == e || other != nil && e.Doc != nil && other.Doc == e.Doc && other.Seq < e.Seq
 	}
 	begun := false
 	for _, o := range b.channel.queue.lanes[bulkLane] {
@@ -46,16 +47,16 @@ func (b *backlog) owedUpTo(e *entry) (past []*entry, movable bool) {
 			past, begun = append(past, o.entry), begun || b.channel.link.writer.offsetOf(bulkLane, o) > 0
 		}
 	}
-	candidates := []*entry{e}
-	if e.kind == item.Version {
-		candidates = e.doc.versions
+	candidates := []*history.Entry{e}
+	if e.Kind == item.Version {
+		candidates = e.Doc.Versions
 	}
 	for _, f := range b.shortfalls {
-		if f.set == e.set() && e.seq >= f.next && !f.underWay[e] && f.inGap(e) {
+		if f.set == e.Set() && e.Seq >= f.next && !f.underWay[e] && f.inGap(e) {
 			return nil, false
 		}
 		for _, other := range candidates {
-			if slices.ContainsFunc(other.links, func(parent *entry) bool { return parent.archived && f.named[parent] }) {
+			if slices.ContainsFunc(other.Links, func(parent *history.Entry) bool { return parent.Archived && f.named[parent] }) {
 				return nil, false
 			} else if f.named[other] && related(other) {
 				past = append(past, other)
@@ -64,9 +65,9 @@ func (b *backlog) owedUpTo(e *entry) (past []*entry, movable bool) {
 	}
 	bytes := 0
 	for _, other := range past {
-		bytes += int(other.size)
+		bytes += int(other.Size)
 	}
-	isPart := func(other *entry) bool { return other.kind == item.Part } // Each needs the one before it.
+	isPart := func(other *history.Entry) bool { return other.Kind == item.Part } // Each needs the one before it.
 	return past, !slices.Contains(past, e) || !begun && bytes <= maxExpedited && !slices.ContainsFunc(past, isPart)
 }
 
@@ -74,14 +75,14 @@ func (o *outgoing) inBacklog() bool { return o.lane == bulkLane && !o.backfill &
 
 // underWay returns the items that need not be queued in a lane: all that are in it, and those of a list that are ahead of it or
 // have yet to arrive. But one that has gone ahead of an earlier item of its document may wait for that in vain, so it must follow again.
-func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
+func (b *backlog) underWay(lane laneID, list []*history.Entry) map[*history.Entry]bool {
 	c := b.channel
 	concerned := sameScope(list)
-	set, ahead := map[*entry]bool{}, b.aheadOf(lane, concerned)
-	earliest := map[*document]uint64{}
-	queue := func(e *entry) {
-		if len(ahead) > 0 && lane == bulkLane && e != nil && e.doc != nil {
-			earliest[e.doc] = min(cmp.Or(earliest[e.doc], e.seq), e.seq)
+	set, ahead := map[*history.Entry]bool{}, b.aheadOf(lane, concerned)
+	earliest := map[*history.Document]uint64{}
+	queue := func(e *history.Entry) {
+		if len(ahead) > 0 && lane == bulkLane && e != nil && e.Doc != nil {
+			earliest[e.Doc] = min(cmp.Or(earliest[e.Doc], e.Seq), e.Seq)
 		}
 	}
 	for _, o := range c.queue.lanes[lane] {
@@ -93,7 +94,7 @@ func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
 		}
 	}
 	for _, e := range list {
-		if first, some := earliest[e.doc]; !ahead[e] || some && first < e.seq {
+		if first, some := earliest[e.Doc]; !ahead[e] || some && first < e.Seq {
 			queue(e)
 		} else {
 			set[e] = true
@@ -103,23 +104,23 @@ func (b *backlog) underWay(lane laneID, list []*entry) map[*entry]bool {
 }
 
 // sameScope returns a test that passes over other scopes' items if a list has only one's. Thousands of scopes may share a queue.
-func sameScope(list []*entry) func(*entry) bool {
-	if len(list) == 0 || slices.ContainsFunc(list, func(e *entry) bool { return e.scope != list[0].scope }) {
-		return func(*entry) bool { return true }
+func sameScope(list []*history.Entry) func(*history.Entry) bool {
+	if len(list) == 0 || slices.ContainsFunc(list, func(e *history.Entry) bool { return e.Scope != list[0].Scope }) {
+		return func(*history.Entry) bool { return true }
 	}
-	return func(e *entry) bool { return e != nil && e.scope == list[0].scope }
+	return func(e *history.Entry) bool { return e != nil && e.Scope == list[0].Scope }
 }
 
 // forgetFlying follows the other end's word that it may have missed items. What seems to be on its way may have been refused or dropped, and must be sent again.
 func (b *backlog) forgetFlying() {
 	wr := &b.channel.link.writer
-	wr.flying = slices.DeleteFunc(wr.flying, func(f flown) bool { return f.entry.scope.s == b.channel.space })
+	wr.flying = slices.DeleteFunc(wr.flying, func(f flown) bool { return spaceOf(f.entry.Scope.Space) == b.channel.space })
 }
 
 // aheadOf returns the items that should arrive before anything in a lane, or at least those concerned.
-func (b *backlog) aheadOf(lane laneID, concerned func(*entry) bool) map[*entry]bool {
+func (b *backlog) aheadOf(lane laneID, concerned func(*history.Entry) bool) map[*history.Entry]bool {
 	c := b.channel
-	set := map[*entry]bool{}
+	set := map[*history.Entry]bool{}
 	for _, f := range c.link.writer.flying {
 		if concerned(f.entry) {
 			set[f.entry] = true

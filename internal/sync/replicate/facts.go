@@ -4,6 +4,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -31,7 +32,7 @@ func (f facts) OfSpace(id authority.SpaceID) gate.View {
 
 func (f facts) Rejudged(v gate.View) gate.View {
 	if s := f.link.n.spaces[v.Graph.Space()]; s != nil && s.graph != nil {
-		v.Graph = s.graph
+		v.Graph, v.Parked, v.OwnCuts = s.graph, s.outdated.parked, s.outdated.ownCuts
 		v.Hosting = v.Hosting && s.graph.IsHost(s.n.self)
 		v.Doubted = s.graph.IsHost(f.link.peer) && s.pending.doubts(f.link.peer)
 	}
@@ -53,7 +54,7 @@ type bundleFacts struct {
 
 func (f bundleFacts) OfChannel(protocol.Channel) gate.View {
 	s := f.space
-	return gate.View{Graph: s.graph, Agreed: true, Paused: s.fresh.Paused(), Lease: f, Editions: editions{s}}
+	return gate.View{Graph: s.graph, Agreed: true, Paused: s.fresh.Paused(), Parked: s.outdated.parked, Lease: f, Editions: history.Editions{S: &s.Space}}
 }
 
 func (f bundleFacts) Held() bool { return lease{f.space}.Held() && !f.space.expiries.bars(f.to) }

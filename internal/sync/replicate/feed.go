@@ -6,6 +6,8 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
 )
@@ -138,7 +140,7 @@ func (rt *routes) toCarrier() {
 	}
 	if former := rt.formerFeed.channel; former != nil && !former.closed && former != rt.primary && rt.awaitsFormerFeed() {
 		rt.openFeed(former.link.peer)
-		rt.chooseAt(later(rt.formerFeed.until, rt.space.n.now.Add(markEvery/2)))
+		rt.chooseAt(pace.Later(rt.formerFeed.until, rt.space.n.now.Add(markEvery/2)))
 	} else {
 		rt.formerFeed = formerFeed{}
 	}
@@ -148,6 +150,14 @@ func (rt *routes) toCarrier() {
 func (rt *routes) awaitsFormerFeed() bool {
 	s, until := rt.space, rt.formerFeed.until
 	return !s.n.reached(until) || !s.n.reached(until.Add(carrierPatience)) && s.asking.table.HintedBy(until, rt.primary)
+}
+
+// cameTwice follows a second copy of a live version. During a change of carriers that shows that their feeds have met, so nothing fell between them.
+func (rt *routes) cameTwice(on *channel) {
+	if former := rt.formerFeed.channel; former != nil && rt.primary != nil && rt.primary.feed.feeding.using != nobody && (on == former || on == rt.liveSource()) {
+		rt.formerFeed, rt.space.asking.moving = formerFeed{}, false
+		rt.space.reroute()
+	}
 }
 
 // chooseCarrier returns the carrier to use. The one that was asked for has failed if it has stopped working, or has not begun in time.
@@ -208,8 +218,8 @@ func (fd *feed) useCarrier(carrier, failed identity.DeviceID) {
 }
 
 // missedInFailover reports whether an item that a device has only been told of is probably a new write, which it missed as it changed hosts.
-func (rt *routes) missedInFailover(e *entry) bool {
-	return rt.space.n.now.Sub(rt.failedOverAt) < deadAfter && e.age() < 4*fewRepairs
+func (rt *routes) missedInFailover(e *history.Entry) bool {
+	return rt.space.n.now.Sub(rt.failedOverAt) < deadAfter && e.Age() < 4*fewRepairs
 }
 
 // notePulse follows a live version's arrival on a device.
@@ -284,6 +294,7 @@ func (rt *routes) tickDoubt() {
 		return
 	}
 	if rt.doubt = (carrierDoubt{}); rt.primary != nil && rt.primary.feed.feeding.using == d.carrier && rt.fedAt.Before(d.hinted) {
+		rt.space.asking.askForNamed(rt.primary)
 		rt.primary.feed.useCarrier(nobody, d.carrier)
 		rt.space.reroute()
 	}

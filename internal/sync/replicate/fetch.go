@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -54,7 +56,7 @@ func (fs *fetches) once(ctx context.Context, peer identity.DeviceID, resource it
 	n.lock()
 	fs.last++
 	request := fs.last
-	put(&fs.pending, request, f)
+	collect.Put(&fs.pending, request, f)
 	l.send(&protocol.Fetch{Request: request, Resource: resource, Blob: blob})
 	n.unlock()
 
@@ -101,7 +103,7 @@ func (fs *fetches) visit(ctx context.Context, peer identity.DeviceID) (l *Link, 
 		n.lock()
 		defer n.unlock()
 		for _, s := range shared {
-			s.routes.guests = remove(s.routes.guests, peer)
+			s.routes.guests = collect.Remove(s.routes.guests, peer)
 			s.reroute()
 		}
 	}
@@ -145,10 +147,10 @@ func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
 	var found *answer
 	for _, place := range l.fetchable(m.Resource) {
 		if place.hashes != nil {
-			place.items = place.hashes.find(place.scope, m.Blob)
+			place.items = place.hashes.Find(place.scope, m.Blob)
 		}
-		for _, e := range l.n.archivedWith(m.Blob, func(sc *scope) bool { return sc == place.scope }) {
-			if place.hashes != nil || e.doc.id == m.Resource {
+		for _, e := range l.n.history.ArchivedWith(m.Blob, func(sc *history.Scope) bool { return sc == place.scope }) {
+			if place.hashes != nil || e.Doc.ID == m.Resource {
 				place.items = append(place.items, e)
 			}
 		}
@@ -175,9 +177,9 @@ func (l *Link) prepareFetch(m *protocol.Fetch) func() error {
 // place is where to look for a blob: among a document's items, or in a scope's index.
 type place struct {
 	channel *channel
-	scope   *scope
-	items   []*entry
-	hashes  *hashIndex
+	scope   *history.Scope
+	items   []*history.Entry
+	hashes  *history.HashIndex
 }
 
 // fetchable returns the places from which the other end may be sent a blob of a resource, or with zero of any.
@@ -189,14 +191,14 @@ func (l *Link) fetchable(resource item.ResourceID) (places []place) {
 			continue
 		}
 		view := c.view()
-		for _, sc := range c.space.scopes {
-			switch d := c.space.documents[resource]; {
-			case !sc.held || view.ForeseeAnswer(l.peer, sc.id) != gate.Send:
+		for _, sc := range c.space.Scopes {
+			switch d := c.space.Documents[resource]; {
+			case !sc.Held || view.ForeseeAnswer(l.peer, sc.ID) != gate.Send:
 			case resource == item.ResourceID{}:
-				sc.hashes = cmp.Or(sc.hashes, &hashIndex{})
-				places = append(places, place{channel: c, scope: sc, hashes: sc.hashes})
-			case d != nil && d.scope == sc:
-				places = append(places, place{channel: c, scope: sc, items: d.itemsWithBlobs((*entry).offersBlobs)})
+				sc.Hashes = cmp.Or(sc.Hashes, &history.HashIndex{})
+				places = append(places, place{channel: c, scope: sc, hashes: sc.Hashes})
+			case d != nil && d.Scope == sc:
+				places = append(places, place{channel: c, scope: sc, items: d.ItemsWithBlobs((*history.Entry).OffersBlobs)})
 			}
 		}
 	}
@@ -204,10 +206,10 @@ func (l *Link) fetchable(resource item.ResourceID) (places []place) {
 }
 
 // findBlob returns a blob and its item, if the item has it intact.
-func (fs *fetches) findBlob(e *entry, id item.BlobID) (*item.Item, []byte) {
+func (fs *fetches) findBlob(e *history.Entry, id item.BlobID) (*item.Item, []byte) {
 	n := fs.node
 	n.lock()
-	at, offered := e.location(), e.offersBlobs()
+	at, offered := e.Location(), e.OffersBlobs()
 	n.unlock()
 	if !offered {
 		return nil, nil

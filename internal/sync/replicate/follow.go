@@ -5,10 +5,13 @@ import (
 	"math"
 	"time"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	shared "harborline/internal/sync/feed"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
 )
@@ -34,21 +37,22 @@ const fedRepair = protocol.Repair | protocol.Bare
 type fed struct {
 	// Each follower's queue gets a copy of outgoing.
 	outgoing
-	scope *scope
-	// author and sender have it already.
-	author, sender identity.DeviceID
+	scope *history.Scope
+	// author has it already, and so has the other end of the link that it came on. A later link may be of a run that has lost its disk.
+	author identity.DeviceID
+	cameOn *Link
 	// stream is set if the version has come in pieces. They have had so many blobs, with this one.
 	stream *stream
 	blobs  int
 }
 
 // add appends a message, which has no entry on a relay or if it is an early piece.
-func (sf *spaceFeed) add(e *entry, m protocol.Message, flags protocol.ItemFlags, st *stream, from *channel) {
+func (sf *spaceFeed) add(e *history.Entry, m protocol.Message, flags protocol.ItemFlags, st *stream, from *channel) {
 	s := sf.space
 	s.n.queuedItems++
 	f := &fed{outgoing: outgoing{message: m, entry: e, flags: flags, pushed: true, listable: true, queuedAt: s.n.now, serial: s.n.queuedItems}, stream: st}
-	if f.scope, f.author = s.byScope[f.item().Scope], f.item().Author; from != nil {
-		f.sender = from.link.peer
+	if f.scope, f.author = s.ByScope[f.item().Scope], f.item().Author; from != nil {
+		f.cameOn = from.link
 	}
 	if st != nil {
 		f.blobs = st.next
@@ -179,7 +183,7 @@ func (fl *follower) stop() {
 func (fl *follower) skip(ids []item.ID) {
 	for _, id := range ids {
 		if !fl.cursor.Idle() && len(fl.skipped) < maxFeedEntries {
-			put(&fl.skipped, id, true)
+			collect.Put(&fl.skipped, id, true)
 		}
 	}
 }
@@ -222,8 +226,8 @@ func (fl *follower) coming() iter.Seq[*fed] {
 func (fl *follower) concerns(f *fed) bool {
 	c := fl.channel
 	peer := c.link.peer
-	return !f.withdrawn() && (fl.skipped == nil || !fl.skipped[f.id()]) && peer != f.sender && (peer != f.author || f.flags&protocol.Live == 0 || c.feed.isReader()) &&
-		(c.shares(f.scope.main) || c.withRelay() || c.space.holds(peer, f.scope))
+	return !f.withdrawn() && (fl.skipped == nil || !fl.skipped[f.id()]) && c.link != f.cameOn && (peer != f.author || f.flags&protocol.Live == 0 || c.feed.isReader()) &&
+		(c.shares(f.scope.Main) || c.withRelay() || c.space.holds(peer, f.scope))
 }
 
 // owedSince returns when the oldest entry that is owed was added, or zero.
@@ -240,8 +244,8 @@ func (fl *follower) behind() bool {
 	return c.theirs&protocol.Overloaded != 0 || !since.IsZero() && c.link.n.now.Sub(since) >= freshness.LagAfter
 }
 
-// refill puts one turn's worth into the live lane, if that is empty. Once the follower is late,
-// all else that it lacks goes first: the feed builds on that, and need never end. A relay needs no parents, and its readers would ask for what it was not sent.
+// refill puts one turn's worth into the live lane, if that is empty. Once the follower is late, the items that it has asked for go first: the feed
+// builds on those, and need never end. Its backlog and its blobs do not, or a feed that is a moment late would wait for them all. A relay needs no parents, and its readers would ask for what it was not sent.
 // Repairs pass a large write only for the sake of a live one behind them.
 func (fl *follower) refill() {
 	c := fl.channel
@@ -249,11 +253,12 @@ func (fl *follower) refill() {
 	if len(q.lanes[liveLane]) > 0 || fl.cursor.Idle() || fl.marked() {
 		return
 	}
-	asked := q.head(storedLane) != nil // Small messages do not wait for the feed.
+	first := q.head(storedLane) // Small messages do not wait for the feed.
+	asked := first != nil && !first.backfill
 	for bytes := 0; bytes < uplink.SmallWrite; c.space.feed.Pass(&fl.cursor) {
 		f := fl.next()
 		if f == nil || fl.marked() || len(q.lanes[largeLane]) >= maxQueuedLive || len(q.lanes[largeLane]) > 0 && f.serial > c.space.feed.lastLive ||
-			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 || !c.withRelay() && (asked || c.backlog.owes())) {
+			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 || !c.withRelay() && asked) {
 			return
 		}
 		bytes += fl.queue(f)
@@ -273,12 +278,12 @@ func (fl *follower) queue(f *fed) (bytes int) {
 		if len(fl.pieces) > maxStreams {
 			clear(fl.pieces)
 		}
-		put(&fl.pieces, f.stream, f.blobs)
+		collect.Put(&fl.pieces, f.stream, f.blobs)
 	case sent > 0:
 		if delete(fl.pieces, f.stream); whole != nil {
 			o.message = lastPiece(whole, sent)
 		}
-	case o.flags&protocol.Repair != 0 && c.mayList(&o) && o.entry.size > listingBytes && (c.feed.takesFeed() || !o.small() || q.uplinkFull() || c.space.feed.repairing()):
+	case o.flags&protocol.Repair != 0 && c.mayList(&o) && o.entry.Size > listingBytes && (c.feed.takesFeed() || !o.small() || q.uplinkFull() || c.space.feed.repairing()):
 		if c.list(&o); whole != nil {
 			o.message = &protocol.Item{Flags: o.flags, Item: whole.Item}
 		}
@@ -328,18 +333,18 @@ func (fl *follower) tick() {
 	if !s.due(fl.markAt) {
 		return
 	}
-	var marks batches[*scope, item.ID]
+	var marks pace.Batches[*history.Scope, item.ID]
 	for f := fl.next(); f != nil && fl.marked() && !c.progress().crowded(); f = fl.next() {
 		switch {
 		case f.entry == nil:
 		case c.backlog.previewOf(f.scope) != nil: // It heeds no marks during a preview.
 			fl.queue(f)
 		default:
-			marks.add(f.scope, f.entry.id)
+			marks.Add(f.scope, f.entry.ID)
 		}
 		s.feed.Pass(&fl.cursor)
 	}
-	marks.each(func(sc *scope, ids []item.ID) { c.send(liveLane, &protocol.Hint{Scope: sc.id, IDs: ids}) })
+	marks.Each(func(sc *history.Scope, ids []item.ID) { c.send(liveLane, &protocol.Hint{Scope: sc.ID, IDs: ids}) })
 	fl.markAt = time.Time{}
 	fl.wake()
 }

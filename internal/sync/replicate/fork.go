@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/layout"
 )
 
 // A host that signs a roster with no proof may have forgotten that another was chosen long ago. If it meets such a rival, it stops serving.
@@ -23,7 +24,7 @@ func (el *elections) noteUnproven(after authority.RosterID) {
 
 func (el *elections) setUnproven(list []authority.RosterID) {
 	el.unproven = list
-	el.space.n.disk.storeMark(stateMark(tagSignedUnproven, el.space.id, list))
+	el.space.n.disk.storeMark(layout.StateMark(layout.TagSignedUnproven, el.space.id, list))
 }
 
 // forked reports whether one of those rosters has a rival, and no owner has signed the hosts in since.

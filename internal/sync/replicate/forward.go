@@ -1,12 +1,13 @@
 package replicate
 
 import (
-	"maps"
 	"slices"
 
-	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -35,39 +36,13 @@ func (fd *feed) relay() *channel {
 
 // carries reports whether an item goes to the other end by a relay: it is so recent that others may lack it too.
 // A public one does only if the records alone make it due, since a relay cannot tell which version is current.
-func (c *channel) carries(e *entry) bool {
-	s, recent := c.space, &e.scope.recent
-	if !e.kind.Carried() || e.archived || e.seq <= recent.from {
+func (c *channel) carries(e *history.Entry) bool {
+	s, recent := c.space, &e.Scope.Recent
+	if !e.Kind.Carried() || e.Archived || e.Seq <= recent.From {
 		return false
 	}
-	heads, known := recent.cited[e.seq]
-	return e.scope.id != s.id.Public() || known && gate.DueByRecords(s.graph, c.link.peer, heads)
-}
-
-// noteCited keeps the heads of a new public item, on a host that uses relays.
-func (sc *scope) noteCited(e *entry, it *item.Item) {
-	if s := sc.s; len(s.steering.relays) > 0 && sc.id == s.id.Public() && e.kind.Carried() {
-		put(&sc.recent.cited, e.seq, slices.Clone(it.Heads))
-	}
-}
-
-// recent finds a scope's latest versions and parts: between half of carriedItems and all of it. Keys, which may come by the thousand, do not count.
-type recent struct {
-	// They come after the seq from. The latest count of them come after next.
-	from, next uint64
-	count      int
-	// cited has the authority heads of the public ones, by seq.
-	cited map[uint64][]authority.RecordID
-}
-
-func (r *recent) add(seq uint64) {
-	if r.next == 0 { // What came before is archived.
-		r.from, r.next = seq-1, seq-1
-	}
-	if r.count++; r.count == carriedItems/2 {
-		r.from, r.next, r.count = r.next, seq, 0
-		maps.DeleteFunc(r.cited, func(seq uint64, _ []authority.RecordID) bool { return seq <= r.from })
-	}
+	heads, known := recent.Cited[e.Seq]
+	return e.Scope.ID != s.id.Public() || known && gate.DueByRecords(s.graph, c.link.peer, heads)
 }
 
 func (f *forwarding) onForward(m *protocol.Forward) {
@@ -79,7 +54,7 @@ func (f *forwarding) onForward(m *protocol.Forward) {
 	}
 	reader := s.channels[i]
 	soon := m.Priority != protocol.Later
-	var asks batches[protocol.Priority, item.ID]
+	var asks pace.Batches[protocol.Priority, item.ID]
 	for _, id := range reader.queue.unqueued(m.IDs, m.Priority) {
 		waiting := f.waiting[id]
 		at := slices.IndexFunc(waiting, func(w waiter) bool { return w.reader == reader })
@@ -92,17 +67,17 @@ func (f *forwarding) onForward(m *protocol.Forward) {
 		case len(f.waiting) >= maxQueuedBulk:
 			continue
 		case waiting == nil:
-			asks.add(m.Priority, id)
+			asks.Add(m.Priority, id)
 		case soon && !slices.ContainsFunc(waiting, func(w waiter) bool { return w.soon }):
-			asks.add(protocol.Sooner, id)
+			asks.Add(protocol.Sooner, id)
 		}
 		if at < 0 {
-			put(&f.waiting, id, append(waiting, waiter{reader, soon}))
+			collect.Put(&f.waiting, id, append(waiting, waiter{reader, soon}))
 		} else if soon {
 			waiting[at].soon = true
 		}
 	}
-	asks.each(func(p protocol.Priority, ids []item.ID) {
+	asks.Each(func(p protocol.Priority, ids []item.ID) {
 		c.send(controlLane, &protocol.WantBlobs{Priority: p, IDs: ids})
 	})
 }
@@ -136,3 +111,5 @@ func (q *sendQueue) forward(m *protocol.Item, soon bool) {
 		q.add(lane, &outgoing{message: m, flags: m.Flags, backfill: true, pushed: true})
 	}
 }
+
+func (s *space) usesRelays() bool { return len(s.steering.relays) > 0 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
 )
@@ -31,7 +32,7 @@ func (fd *feed) onReadersFeed(m *protocol.FeedFrom) {
 	c := fd.channel
 	f := &fd.feeding
 	if m.Failed != nobody && (m.Failed == f.asked || m.Failed == fd.steered.listens) {
-		put(&fd.steered.failed, m.Failed, c.link.n.now)
+		collect.Put(&fd.steered.failed, m.Failed, c.link.n.now)
 	}
 	if f.using, fd.steered.listens = m.Carrier, m.Carrier; m.Failed != nobody && m.Failed == f.asked {
 		f.asked = f.using
@@ -94,7 +95,7 @@ func (fd *feed) spare(crowd bool) {
 			delete(s.steering.spared, c)
 		}
 	case crowd && fd.between():
-		put(&s.steering.spared, c, s.n.now.Add(spareFor))
+		collect.Put(&s.steering.spared, c, s.n.now.Add(spareFor))
 		s.steering.lookIn(spareFor)
 	}
 }

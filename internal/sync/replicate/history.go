@@ -1,233 +1,154 @@
 package replicate
 
 import (
-	"cmp"
-	"fmt"
-	"math"
-	"slices"
+	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/sync/archive"
+	"harborline/internal/sync/clocks"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/store"
+	"harborline/internal/sync/votes"
 )
 
-// Revision is one version in a document's history.
-type Revision struct {
-	ID      item.ID
-	Parents []item.ID
-	Author  identity.DeviceID
-	Support Support
-	// AfterGap is set if a parent has been erased, so that Parents are the nearest ancestors left.
-	AfterGap bool
+// This file joins package history to the rest of the node. peers.go has the larger of the methods that it calls.
+
+func (n *Node) initHistory() {
+	cfg := &n.cfg
+	n.history.Init(history.Config{Device: cfg.Device, Store: cfg.Store, Log: cfg.Log, Born: n.born, Uptime: cfg.Uptime,
+		Community: cfg.Community, HostsOnly: cfg.HostsOnly, Settles: cfg.Settles, ArchiveBatch: cfg.ArchiveBatch, Overhead: cfg.Overhead,
+		MustRestart: cfg.MustRestart, Audited: cfg.Audit != nil}, process{n}, historyDisk{n})
+	n.Reader.Reader, n.Eraser.Eraser = n.history.Reader(), n.history.Eraser()
 }
 
-// Support is what can be told of a version without its key. It does not say whether the version counts, since a decline supports what it declines.
-type Support uint8
+func (s *space) initHistory() { s.n.history.Add(&s.Space, s.id, spaceAuthority{s}, spaceEffects{s}) }
 
-// The kinds of support.
-const (
-	Supported Support = iota
-	// Unsupported came after its author was cut.
-	Unsupported
-	// InDispute has none, and may be from before its author was cut.
-	InDispute
-	// Dormant has none only because an earlier version has none: it is a merge, or was built on late work unawares.
-	Dormant
-)
+// spaceOf returns the space that has a history.
+func spaceOf(h *history.Space) *space { return h.Effects().(spaceEffects).s }
 
-func (e *entry) support() Support {
-	switch {
-	case e.supported:
-		return Supported
-	case e.dormant:
-		return Dormant
-	case e.disputed():
-		return InDispute
-	}
-	return Unsupported
+// process is a [history.Process].
+type process struct{ n *Node }
+
+func (x process) Lock()                                 { x.n.lock() }
+func (x process) Unlock()                               { x.n.unlock() }
+func (x process) Now() time.Time                        { return x.n.now }
+func (x process) Reached(t time.Time) bool              { return x.n.reached(t) }
+func (x process) Clock() time.Time                      { return x.n.clock() }
+func (x process) ClockRun() clocks.Run                  { return x.n.clockRun() }
+func (x process) WakeAt(t time.Time)                    { x.n.wakeAt(t) }
+func (x process) Opening() bool                         { return x.n.opening }
+func (x process) Closed() bool                          { return x.n.closed }
+func (x process) Stop()                                 { x.n.stop() }
+func (x process) CheckKnown(id authority.SpaceID) error { return x.n.checkKnown(id) }
+func (x process) Emit(e observe.Event)                  { x.n.emit(e) }
+func (x process) Audit(a observe.Audit)                 { x.n.audit(a) }
+func (x process) Progressed()                           { x.n.progress.fire() }
+func (x process) ErasureAdvanced()                      { x.n.stepped.fire() }
+func (x process) ItemsRemoved()                         { x.n.fetches.changed.fire() }
+func (x process) StateChanged(e *history.Entry)         { x.n.Writes.wake(e) }
+func (x process) SizeChanged()                          { x.n.Budget.grew() }
+
+// historyDisk is a [history.Disk].
+type historyDisk struct{ n *Node }
+
+func (x historyDisk) Append(meta []byte, body ...[]byte) (store.Ref, error) {
+	return x.n.disk.append(meta, body...)
+}
+func (x historyDisk) StoreMark(mark []byte)         { x.n.disk.storeMark(mark) }
+func (x historyDisk) Remove(e history.Removal)      { x.n.disk.remove(e) }
+func (x historyDisk) Discard(ref store.Ref)         { x.n.disk.discard(ref) }
+func (x historyDisk) WantSync()                     { x.n.disk.wantSync() }
+func (x historyDisk) WantsSweep(now time.Time) bool { return x.n.disk.wantsSweep(now) }
+func (x historyDisk) Failing() bool                 { return x.n.disk.failing() }
+func (x historyDisk) Last() store.Ref               { return x.n.disk.last }
+func (x historyDisk) Durable() store.Ref            { return x.n.disk.durable }
+func (x historyDisk) NoteRepair(ref store.Ref)      { x.n.disk.noteRepair(ref) }
+func (x historyDisk) ReadItem(at history.Location) (*item.Item, error) {
+	return x.n.Reader.readItem(at)
+}
+func (x historyDisk) ParseItem(at history.Location, raw []byte) (*item.Item, error) {
+	return x.n.Reader.parse(at, raw)
 }
 
-// line is a revision and its depth.
-type line struct {
-	Revision
-	depth uint32
-}
+// spaceAuthority is a [history.Authority].
+type spaceAuthority struct{ s *space }
 
-// newestFirst is byCurrency.
-func newestFirst(a, b line) int {
-	return cmp.Or(cmp.Compare(b.depth, a.depth), codec.CompareIDs(a.ID, b.ID))
+func (x spaceAuthority) Graph() *authority.Graph { return x.s.graph }
+func (x spaceAuthority) Host() bool              { return x.s.host }
+func (x spaceAuthority) Holds(device identity.DeviceID, sc *history.Scope) bool {
+	return x.s.holds(device, sc)
 }
+func (x spaceAuthority) LastRevocation() authority.RecordID   { return x.s.lastCut }
+func (x spaceAuthority) MergeHeads() error                    { return x.s.mergeHeads() }
+func (x spaceAuthority) Trust() *freshness.Copy               { return x.s.trust() }
+func (x spaceAuthority) State() freshness.State               { return x.s.standing.told.state }
+func (x spaceAuthority) Voters() freshness.Voters             { return x.s.pending.voters() }
+func (x spaceAuthority) Doubts(host identity.DeviceID) bool   { return x.s.pending.doubts(host) }
+func (x spaceAuthority) IsPending(id authority.RecordID) bool { return x.s.isPending(id) }
+func (x spaceAuthority) AwaitsOwnRevocation() bool            { return x.s.awaitsOwnRevocation() }
+func (x spaceAuthority) Relays(r *authority.Record) bool      { return x.s.putOff.relayedBy(r) }
+func (x spaceAuthority) Votes() *votes.Book                   { return x.s.voteBook() }
+func (x spaceAuthority) FormerTerms() []votes.Term            { return x.s.voting.past.terms }
+func (x spaceAuthority) WasDismissedSince(host identity.DeviceID, record authority.RecordID) bool {
+	return x.s.wasDismissedSince(host, record)
+}
+func (x spaceAuthority) BelievesReplaced(r *history.DatedReceipt, d history.Deadline) bool {
+	return x.s.believesReplaced(r, d)
+}
+func (x spaceAuthority) Date(now time.Time) clocks.Date { return x.s.date(now) }
+func (x spaceAuthority) Offsets(since time.Time) (map[clocks.Host]clocks.Offset, bool) {
+	return x.s.offsets(since)
+}
+func (x spaceAuthority) Parted() map[clocks.Host]*clocks.Comparison { return x.s.parted() }
 
-func (e *entry) revision() Revision {
-	return Revision{ID: e.id, Parents: ids(e.links), Author: e.signer.device, Support: e.support(), AfterGap: e.doc.signedParents[e.id] != nil}
-}
+// spaceEffects is a [history.Effects].
+type spaceEffects struct{ s *space }
 
-// History lists a resource's versions, oldest first, in the same order on every peer.
-func (rd *Reader) History(space authority.SpaceID, resource item.ResourceID) []Revision {
-	list, _ := rd.HistoryBefore(space, resource, item.ID{}, math.MaxInt) // It fails only as the node stops.
-	return list
+func (x spaceEffects) WakeIn(d time.Duration) time.Time { return x.s.wakeIn(d) }
+func (x spaceEffects) Due(t time.Time) bool             { return x.s.due(t) }
+func (x spaceEffects) Publish(it *item.Item, blobs []byte, bulk bool) error {
+	return x.s.publish(it, blobs, bulk)
 }
-
-// Revisions returns one version's line of a resource's history, or none if it is not here.
-func (rd *Reader) Revisions(space authority.SpaceID, resource item.ResourceID, version item.ID) []Revision {
-	n := rd.node
-	n.lock()
-	defer n.unlock()
-	e, err := n.readable(space, version)
-	if err != nil || e.kind != item.Version || e.doc.id != resource {
-		return nil
-	}
-	found := e.revision()
-	if e.archived {
-		records, err := n.archiver.file.Records(e.scope.past.Number, []uint64{e.seq})
-		if n.archiver.check(err); len(records) == 0 {
-			return nil
-		}
-		found.Parents, found.AfterGap = records[0].Parents, records[0].Signed != nil
-	}
-	return []Revision{found}
+func (x spaceEffects) Fits(size int) bool                                 { return x.s.room.fits(size) }
+func (x spaceEffects) ScopeAdded()                                        { x.s.addScopeWork() }
+func (x spaceEffects) Changed(d *history.Document)                        { x.s.previews.noteChange(d) }
+func (x spaceEffects) Used(d *history.Document)                           { useDocument(d) }
+func (x spaceEffects) ReplanBlobs()                                       { x.s.backfill.replan() }
+func (x spaceEffects) Recounted()                                         { x.s.afterRecount() }
+func (x spaceEffects) BroughtBack(e *history.Entry)                       { x.s.trackAgain(e) }
+func (x spaceEffects) PlaceStranded()                                     { x.s.placeStranded() }
+func (x spaceEffects) WithdrawCondemned(sc *history.Scope)                { x.s.delivery().withdrawCondemned(sc) }
+func (x spaceEffects) WithdrawErased()                                    { x.s.delivery().withdrawErased() }
+func (x spaceEffects) WithdrawDestroyed()                                 { x.s.delivery().withdrawDestroyed() }
+func (x spaceEffects) WithdrawScope(sc *history.Scope)                    { x.s.delivery().withdrawScope(sc) }
+func (x spaceEffects) WithdrawPreviews(o *history.Order)                  { x.s.previews.removeErased(o) }
+func (x spaceEffects) Doubt(sc *history.Scope)                            { x.s.delivery().doubt(sc) }
+func (x spaceEffects) CompareAll(only *history.ItemSet, in time.Duration) { x.s.compareAll(only, in) }
+func (x spaceEffects) FetchFromHosts(set *history.ItemSet, in time.Duration) {
+	x.s.fetchFromHosts(set, in)
 }
-
-// OnlyBuiltOn reports whether a version has no support of its own, neither from its author nor from a vouch.
-func (rd *Reader) OnlyBuiltOn(space authority.SpaceID, version item.ID) bool {
-	n := rd.node
-	n.lock()
-	defer n.unlock()
-	var e *entry
-	if s := n.spaces[space]; s != nil {
-		e = s.items[version]
-	}
-	return e != nil && !e.speaks() && !slices.ContainsFunc(e.scope.entries, func(vouch *entry) bool {
-		return vouch.kind == item.Vouch && vouch.speaks() && slices.Contains(vouch.links, e)
-	})
+func (x spaceEffects) Want(sc *history.Scope, list []item.ID) { x.s.wantFromAll(sc, list) }
+func (x spaceEffects) OfferToKeepers(sc *history.Scope, offer []item.ID) {
+	x.s.offerToKeepers(sc, offer)
 }
-
-// HistoryBefore is the part of History that ends before one version, or with the zero ID at the newest,
-// and has at most limit versions. It reads only those from the archive, and without the lock.
-func (rd *Reader) HistoryBefore(space authority.SpaceID, resource item.ResourceID, before item.ID, limit int) ([]Revision, error) {
-	n := rd.node
-	n.lock()
-	defer n.unlock()
-	for {
-		d := n.openDocument(space, resource)
-		if d == nil {
-			return nil, nil
-		}
-		var end *entry
-		if before != (item.ID{}) {
-			if end = d.find(before); end == nil || end.kind != item.Version {
-				return nil, fmt.Errorf("the version that the page follows was %w", ErrNotFound)
-			}
-		}
-		lines := d.newest(end, limit)
-		if d.past == nil || d.past.Versions == 0 {
-			return revisions(lines), nil
-		}
-		old := oldHistory{file: n.archiver.file, doc: d.past.Shelf, signers: d.scope.past.signers, end: line{depth: math.MaxUint32}}
-		if end != nil {
-			old.end = line{Revision{ID: end.id}, end.depth}
-		}
-		amends, shelf, cuts := n.archiver.amends, d.past, d.past.cuts
-		n.unlock()
-		lines, err := old.extend(lines, limit)
-		list := revisions(lines)
-		n.lock()
-		if n.archiver.check(err); err != nil {
-			return nil, ErrClosed
-		} else if d.past == shelf && shelf.cuts == cuts { // Otherwise its records may have gone meanwhile.
-			d.keepListed(old.read, amends)
-			return list, nil
-		}
-	}
+func (x spaceEffects) RenewWithHosts()                                { x.s.renewWithHosts() }
+func (x spaceEffects) ShowEvidence(ev *history.Evidence)              { showEvidence(ev) }
+func (x spaceEffects) Reroute()                                       { x.s.reroute() }
+func (x spaceEffects) WakeChannels()                                  { x.s.wakeChannels() }
+func (x spaceEffects) HeardSince(since time.Time) []identity.DeviceID { return x.s.heardSince(since) }
+func (x spaceEffects) HasVouches() bool                               { return x.s.hasVouches() }
+func (x spaceEffects) ReachesAnyone() bool                            { return x.s.reachesAnyone() }
+func (x spaceEffects) ReachesAnyOf(devices []identity.DeviceID) bool {
+	return x.s.reachesAnyOf(devices)
 }
-
-// keepListed loads the records of a page of history, since its caller usually reads each version next, and a search
-// by ID costs far more. It lets go of the lock now and then, and stops once the records may be out of date.
-func (d *document) keepListed(records []archive.Record, amends uint64) {
-	n, shelf, cuts := d.scope.s.n, d.past, d.past.cuts
-	var listed []*entry
-	for page := range slices.Chunk(records, archivePage) {
-		if len(listed) > 0 {
-			n.unlock()
-			n.lock()
-		}
-		if n.archiver.amends != amends || n.openDocument(d.scope.s.id, d.id) != d || d.past != shelf || shelf.cuts != cuts {
-			return
-		}
-		listed = append(listed, d.scope.load(page, nil)...)
-	}
-	n.archiver.listed = listed
-}
-
-// newest returns so many of the versions in memory that are before one, which may be nil, the newest first.
-func (d *document) newest(end *entry, limit int) []line {
-	var newest []*entry
-	if limit >= len(d.versions) {
-		newest = slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return end != nil && byCurrency(end, e) >= 0 })
-		slices.SortFunc(newest, byCurrency)
-	} else {
-		for _, e := range slices.Backward(d.versions) { // That is nearly their order.
-			if (end == nil || byCurrency(end, e) < 0) && (len(newest) < limit || byCurrency(e, newest[limit-1]) < 0) {
-				i, _ := slices.BinarySearchFunc(newest, e, byCurrency)
-				newest = slices.Insert(newest[:min(len(newest), limit-1)], i, e)
-			}
-		}
-	}
-	lines := make([]line, len(newest))
-	for i, e := range newest {
-		lines[i] = line{e.revision(), e.depth}
-	}
-	return lines
-}
-
-func revisions(lines []line) []Revision {
-	list := make([]Revision, 0, len(lines))
-	for _, l := range slices.Backward(lines) {
-		list = append(list, l.Revision)
-	}
-	return list
-}
-
-// oldHistory is what it takes to read a document's archived versions, before one of them, without the lock.
-type oldHistory struct {
-	file    *archive.Archive
-	doc     archive.Shelf
-	signers []*signer
-	end     line
-	// read are the first records that extend has read.
-	read []archive.Record
-}
-
-// extend returns the newest so many of its versions and some others.
-func (h *oldHistory) extend(lines []line, limit int) ([]line, error) {
-	for from, found := int64(min(h.end.depth, h.doc.Depth)), 0; from >= 0 && found < limit; {
-		if len(lines) >= limit && found == 0 && int64(lines[limit-1].depth) > from {
-			break
-		}
-		places, err := h.file.History(h.doc.Number, uint32(from), limit-found)
-		if err != nil {
-			return nil, err
-		} else if len(places) == 0 {
-			break
-		}
-		records, err := h.file.Records(h.doc.Scope, archive.Seqs(places))
-		if err != nil {
-			return nil, err
-		}
-		h.read = append(h.read, records[:min(len(records), maxListed-len(h.read))]...)
-		for _, r := range records {
-			if r.Kind != item.Version || r.Shelf != h.doc.Number || r.Place >= h.doc.Items || int(r.Signer) >= len(h.signers) {
-				continue
-			}
-			if l := (line{Revision{ID: r.ID, Parents: r.Parents, Author: h.signers[r.Signer].device, AfterGap: r.Signed != nil}, r.Depth}); newestFirst(h.end, l) < 0 {
-				lines, found = append(lines, l), found+1
-			}
-		}
-		from = int64(places[len(places)-1].Depth) - 1
-	}
-	slices.SortFunc(lines, newestFirst)
-	lines = slices.CompactFunc(lines, func(a, b line) bool { return a.ID == b.ID }) // One may have been archived meanwhile.
-	return lines[:min(len(lines), limit)], nil
-}
+func (x spaceEffects) UsesRelays() bool                      { return x.s.usesRelays() }
+func (x spaceEffects) BeginsHandOver(sc *history.Scope) bool { return x.s.beginsHandOver(sc) }
+func (x spaceEffects) IsParked(id item.ID) bool              { return x.s.parked.has(id) }
+func (x spaceEffects) WaitsLongFor(id item.ID) bool          { return x.s.parked.waitsLongFor(id) }
+func (x spaceEffects) MaybeSaved() []*history.Entry          { return x.s.maybeSaved() }
+func (x spaceEffects) Withheld(e *history.Entry) bool        { return isWithheld(e) }
+func (x spaceEffects) Withholds(d *history.Document) bool    { return x.s.outbox.ownWork.withholds(d) }
+func (x spaceEffects) Unsettled(d *history.Document)         { x.s.noteUnsettled(d) }

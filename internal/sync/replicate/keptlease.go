@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/base/flat"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/layout"
 )
 
 // keepLease stores what package freshness wants to find at the next start.
@@ -16,7 +17,7 @@ func (sg *standing) keepLease() {
 		return
 	}
 	if kept, due := s.fresh.Keep(s.n.now); due {
-		b := binary.BigEndian.AppendUint64(meta(tagKeptLease, s.id, 16), uint64(kept.At.UnixNano()))
+		b := binary.BigEndian.AppendUint64(layout.Meta(layout.TagKeptLease, s.id, 16), uint64(kept.At.UnixNano()))
 		d.remember(binary.BigEndian.AppendUint64(b, uint64(kept.Age)))
 		d.wantSync()
 	}
@@ -30,7 +31,7 @@ func readKeptLease(r *flat.Reader) freshness.KeptLease {
 func (n *Node) dropKeptLeases() {
 	for _, s := range n.order {
 		if s.fresh.DropKept() {
-			n.disk.marks.drop(&n.disk, meta(tagKeptLease, s.id, 0))
+			n.disk.dropMarks(layout.Meta(layout.TagKeptLease, s.id, 0))
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/pace"
 )
 
 // lagging notices when the other end of a channel is getting items late, so that it can be told.
@@ -43,10 +45,10 @@ func (g *lagging) set(why lag, on bool) {
 func (g *lagging) withhold() { g.set(lagWithheld, true) }
 
 // leaveToComparison follows an item that the other end may well have.
-func (g *lagging) leaveToComparison(set *itemSet) {
+func (g *lagging) leaveToComparison(set *history.ItemSet) {
 	g.channel.space.stir()
-	g.channel.compare.book(set, compareSoon)
-	g.unsentSince = earlier(g.unsentSince, g.channel.link.n.now)
+	g.channel.compare.book(set, pace.CompareSoon)
+	g.unsentSince = pace.Earlier(g.unsentSince, g.channel.link.n.now)
 }
 
 // inspectRecords notices records that wait behind many others, or for the other end's own.
@@ -56,7 +58,7 @@ func (g *lagging) inspectRecords() {
 	if c.membership != authority.Member || !c.records.heard || c.records.allSent() {
 		g.recordsSince = time.Time{}
 	} else {
-		g.recordsSince = earlier(g.recordsSince, now)
+		g.recordsSince = pace.Earlier(g.recordsSince, now)
 	}
 	g.set(lagRecords, !g.recordsSince.IsZero() && now.Sub(g.recordsSince) >= freshness.LagAfter-tickEvery) // They may have come a tick before.
 }
@@ -65,13 +67,15 @@ func (g *lagging) inspect() {
 	c := g.channel
 	now := c.link.n.now
 	g.inspectRecords()
-	pending := func(v comparison) bool { return !v.until.IsZero() || !v.due.IsZero() && v.due.Sub(now) <= compareSoon }
+	pending := func(v comparison) bool {
+		return !v.until.IsZero() || !v.due.IsZero() && v.due.Sub(now) <= pace.CompareSoon
+	}
 	if !g.unsentSince.IsZero() && !slices.ContainsFunc(c.compare.sets, pending) && !c.backlog.owes() {
 		g.unsentSince = time.Time{}
 	}
 	lateFrom := now.Add(-freshness.LagAfter)
 	if c.space != nil && !c.host {
-		lateFrom = later(lateFrom, c.space.standing.caughtUpAt)
+		lateFrom = pace.Later(lateFrom, c.space.standing.caughtUpAt)
 	}
 	late := !g.unsentSince.IsZero() && !g.unsentSince.After(lateFrom)
 	for _, queue := range c.queue.lanes[liveLane:] {

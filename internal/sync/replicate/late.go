@@ -5,9 +5,13 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/terms"
 	"harborline/internal/sync/votes"
 )
 
@@ -28,7 +32,8 @@ type lateRecords struct {
 	// stale is set if the votes have to be counted again.
 	stale bool
 	// void has the records that the store or this node's user has called void, and that are yet to be added.
-	void map[authority.RecordID]bool
+	void    map[authority.RecordID]bool
+	canvass canvass
 }
 
 // recordStatus is what the store says about a late record.
@@ -43,12 +48,12 @@ const (
 )
 
 func (lr *lateRecords) store(id authority.RecordID, status recordStatus) {
-	lr.space.n.disk.storeMark(append(flat.AppendKey(meta(tagLate, lr.space.id, 33), id), byte(status)))
+	lr.space.n.disk.storeMark(append(flat.AppendKey(layout.Meta(layout.TagLate, lr.space.id, 33), id), byte(status)))
 }
 
 func (lr *lateRecords) restore(id authority.RecordID, status recordStatus) {
-	put(&lr.void, id, status == madeVoid)
-	if lr.withheld = remove(lr.withheld, id); status == voteWithheld {
+	collect.Put(&lr.void, id, status == madeVoid)
+	if lr.withheld = collect.Remove(lr.withheld, id); status == voteWithheld {
 		lr.withheld = append(lr.withheld, id)
 	}
 }
@@ -78,6 +83,7 @@ func (lr *lateRecords) statusOf(r *authority.Record, from *channel) recordStatus
 	case !s.witnessed: // The order in which a first copy comes says nothing.
 		return inForce
 	case from != nil && !lr.mustTake(from):
+		lr.canvass.begin(s, r)
 		return keptOut
 	}
 	return voteWithheld
@@ -203,7 +209,7 @@ func (lr *lateRecords) tick() {
 			}
 		}
 	}
-	if lr.stale {
+	if lr.canvass.tick(lr.space); lr.stale {
 		lr.judge()
 	}
 }
@@ -217,7 +223,7 @@ func (lr *lateRecords) judge() {
 		}
 	}
 	if lr.stale = false; lr.decide() {
-		s.afterCut(false) // It may have put cuts back in force.
+		s.AfterRevocation(false) // It may have put cuts back in force.
 	}
 	s.putOff.follow()
 	for _, c := range s.channels {
@@ -236,20 +242,41 @@ func (lr *lateRecords) takeWord(from *channel, ids []authority.RecordID) {
 	if s.membership == authority.Former && from.knownHost() {
 		s.pending.giveUpOn(ids, lr.overruled)
 	}
+	cutOff := s.membership != authority.Member || from.records.keptOut != nil
+	var footing []authority.RecordID
+	if !cutOff && !s.host && from.knownHost() {
+		footing = lr.footingAmong(ids)
+	}
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id authority.RecordID) bool {
-		cutOff := s.membership != authority.Member || from.records.keptOut != nil
 		believed := !s.witnessed && from.votes.mayExplain() || cutOff && isHost && (s.pending.find(id) != nil || slices.Contains(lr.list, id))
 		r := s.graph.Record(id)
 		if r == nil || !r.Voidable() || s.graph.IsVoid(id) || slices.Contains(lr.overruled, id) {
 			return true
 		}
 		ownAppointment := isHost && r.ByHosts() && r.Person() == s.n.cfg.Device.Person()
-		return !believed && !ownAppointment || lr.verdict(r) == votes.Upheld
+		return !believed && !ownAppointment && !slices.Contains(footing, id) || lr.verdict(r) == votes.Upheld
 	})
 	if len(ids) > 0 && lr.revise(ids) {
-		s.afterCut(false)
+		s.AfterRevocation(false)
 		lr.judge()
 	}
+}
+
+// footingAmong returns the undecided grants among some records, if this device would be no member without them.
+// A host that has found them void takes it for a former member, and so sends it no votes.
+func (lr *lateRecords) footingAmong(ids []authority.RecordID) []authority.RecordID {
+	g := lr.space.graph
+	grants := slices.DeleteFunc(slices.Clone(ids), func(id authority.RecordID) bool {
+		return !slices.Contains(lr.list, id) || g.IsVoid(id) || !isGrant(g.Record(id))
+	})
+	if len(grants) == 0 {
+		return nil
+	}
+	without, err := g.Revised(func(id authority.RecordID) bool { return g.IsVoid(id) || slices.Contains(grants, id) }, nil)
+	if err != nil || without.Membership(lr.space.n.self) == authority.Member {
+		return nil
+	}
+	return grants
 }
 
 // decide applies the verdicts, and reports whether that changed the graph.
@@ -311,7 +338,7 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 	old := s.graph
 	isVoid := func(id authority.RecordID) bool { return old.IsVoid(id) != slices.Contains(flips, id) }
 	var past hostHistory
-	changes, tightenings := map[authority.RecordID]freshness.Change{}, tightenings{space: s}
+	changes, tightenings := map[authority.RecordID]freshness.Change{}, terms.Tightenings{}
 	leasesBefore, lease := map[authority.RecordID]authority.LeaseSeconds{}, authority.DefaultLease
 	revised, err := old.Revised(isVoid, func(g *authority.Graph, r *authority.Record) {
 		if r.Kind() == authority.KindSetting {
@@ -323,7 +350,7 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 		if change := past.note(g, r); !change.IsZero() {
 			changes[r.ID()] = change
 		}
-		tightenings.note(g, r)
+		tightenings.Note(g, r)
 	})
 	if err != nil {
 		s.n.cfg.Log.Error("a void record cannot be put back in force", "error", err)
@@ -338,13 +365,13 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 	for _, id := range flips {
 		status := madeVoid
 		if !revised.IsVoid(id) {
-			status, lr.overruled = inForce, append(remove(lr.overruled, id), id)
+			status, lr.overruled = inForce, append(collect.Remove(lr.overruled, id), id)
 			if revised.Record(id).NeedsConfirming() {
 				s.pending.track(id, freshness.Change{})
 			}
 		}
 		lr.store(id, status)
-		s.n.audit(Audit{Kind: AuditRevised, Space: s.id, Record: revised.Record(id), Void: status == madeVoid})
+		s.n.audit(observe.Audit{Kind: observe.AuditRevised, Space: s.id, Record: revised.Record(id), Void: status == madeVoid})
 	}
 	lr.list = slices.Concat(revised.Void(), revised.LateSince(0), revised.LapsedStarts())
 	s.n.disk.wantSync()
@@ -380,17 +407,17 @@ func (s *space) afterRevision() {
 			c.link.port.Close()
 		}
 	}
-	s.n.emit(Event{Kind: RecordsAdded, Space: s.id})
-	s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
-	s.expiries.dated = nil
+	s.n.emit(observe.Event{Kind: observe.RecordsAdded, Space: s.id})
+	s.n.emit(observe.Event{Kind: observe.FreshnessChanged, Space: s.id})
+	s.expiries.dates.Forget()
 	for i := range s.graph.Len() {
 		s.expiries.note(s.graph.At(i))
 	}
 	s.reassess(fromPeer)
-	s.reviveSigners()
-	s.arrivals.passOnCutOff() // What came after a void cut may be in time for the real one.
-	s.evidence.reconsider()
-	s.vouchForWhatIsSetAside()
+	s.ReviveSigners()
+	s.Arrivals.PassOnRevoked() // What came after a void cut may be in time for the real one.
+	s.Evidence.Reconsider()
+	s.VouchForWhatIsSetAside()
 	s.n.Writes.wakeAll()
 	s.n.stepped.fire()
 	s.wakeChannels()

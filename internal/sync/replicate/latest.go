@@ -8,7 +8,9 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/preview"
 	"harborline/internal/sync/protocol"
 )
@@ -24,7 +26,7 @@ var ErrHistoryToCome = errors.New("its history is still on its way")
 func (n *Node) naming(space authority.SpaceID, resource item.ResourceID) *previewed {
 	if s := n.spaces[space]; s != nil {
 		for sc, p := range s.previews.byScope {
-			if _, named := p.Document(resource); named && sc.held {
+			if _, named := p.Document(resource); named && sc.Held {
 				return p
 			}
 		}
@@ -38,8 +40,8 @@ func (p *previewed) describe(resource item.ResourceID) (Document, bool) {
 	if !named || p.indexed(d) {
 		return Document{}, false
 	}
-	doc := Document{Resource: resource, Scope: p.scope.id, Versions: int(d.Versions), SetAside: int(d.SetAside),
-		Disputed: slices.Clone(d.Disputed), Partial: true, Pinned: p.scope.s.blobs.pinned[resource], Previewed: true}
+	doc := Document{Resource: resource, Scope: p.scope.ID, Versions: int(d.Versions), SetAside: int(d.SetAside),
+		Disputed: slices.Clone(d.Disputed), Partial: true, Pinned: p.scope.Space.Blobs.Pinned[resource], Previewed: true}
 	if !p.doubted[resource] {
 		doc.Heads = slices.Clone(d.Heads)
 	}
@@ -56,8 +58,8 @@ func (lt *Latest) Document(space authority.SpaceID, resource item.ResourceID) (D
 			return doc, true
 		}
 	}
-	if d := n.openDocument(space, resource); d != nil {
-		return d.describe(), true
+	if d := n.history.OpenDocument(space, resource); d != nil {
+		return describeDocument(d), true
 	}
 	return Document{}, false
 }
@@ -69,11 +71,11 @@ func (lt *Latest) Documents(space authority.SpaceID, in authority.ScopeID) (list
 	var named []item.ResourceID
 	previewed := map[item.ResourceID]bool{}
 	n.inPages(func(from int) bool {
-		sc := n.openScope(space, in)
-		if sc == nil || sc.s.previews.of(sc) == nil {
+		sc := n.history.OpenScope(space, in)
+		if sc == nil || spaceOf(sc.Space).previews.of(sc) == nil {
 			return false
 		}
-		p := sc.s.previews.of(sc)
+		p := spaceOf(sc.Space).previews.of(sc)
 		if from == 0 {
 			named = slices.Clone(p.Resources())
 		}
@@ -82,7 +84,7 @@ func (lt *Latest) Documents(space authority.SpaceID, in authority.ScopeID) (list
 				list, previewed[resource] = append(list, doc), true
 			}
 		}
-		return from+backlogPage < len(named)
+		return from+pace.BacklogPage < len(named)
 	})
 	return append(slices.DeleteFunc(n.Reader.Documents(space, in), func(doc Document) bool { return previewed[doc.Resource] }), list...)
 }
@@ -150,17 +152,17 @@ func (lt *Latest) fetch(space authority.SpaceID, resource item.ResourceID, blob 
 	defer cancel()
 	err := n.wait(ctx, func() (*broadcast, error) {
 		p := n.naming(space, resource)
-		if p == nil || !p.lacksHistory(resource) || p.scope.s.item(blob.Item) != nil {
+		if p == nil || !p.lacksHistory(resource) || p.scope.Space.Item(blob.Item) != nil {
 			return nil, nil
 		}
-		if b, ok := p.Blob(resource, blob); ok && !p.scope.condemns(b.Carrier) {
+		if b, ok := p.Blob(resource, blob); ok && !p.scope.Condemns(b.Carrier) {
 			found = b
 			return nil, nil
 		}
 		if p.askAhead(resource, []item.ID{blob.Item}); n.cfg.NeverWait || p.lapsed() {
 			return nil, ErrNotHere
 		}
-		return &p.scope.s.previews.changed, nil
+		return &spaceOf(p.scope.Space).previews.changed, nil
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = ErrNotHere
@@ -175,8 +177,8 @@ func (p *previewed) askAhead(resource item.ResourceID, list []item.ID) {
 	}
 	m := &protocol.WantAhead{Resource: resource}
 	for _, id := range list {
-		if _, here := p.Blob(resource, item.Origin{Item: id}); !here && !p.askedAhead[id] && p.scope.s.item(id) == nil && len(m.IDs) < readAheadItems {
-			put(&p.askedAhead, id, true)
+		if _, here := p.Blob(resource, item.Origin{Item: id}); !here && !p.askedAhead[id] && p.scope.Space.Item(id) == nil && len(m.IDs) < readAheadItems {
+			collect.Put(&p.askedAhead, id, true)
 			m.IDs = append(m.IDs, id)
 		}
 	}
@@ -225,13 +227,13 @@ func (lt *Latest) AwaitHistory(ctx context.Context, space authority.SpaceID, res
 		}
 		p.askHistory(resource)
 		here := 0
-		if held := n.openDocument(space, resource); held != nil {
-			here = held.describe().Versions
+		if held := n.history.OpenDocument(space, resource); held != nil {
+			here = describeDocument(held).Versions
 		}
 		if waiting = fmt.Errorf("%w: %d of its %d versions have come", ErrHistoryToCome, here, d.Versions); n.cfg.NeverWait || p.lapsed() {
 			return nil, waiting
 		}
-		return &p.scope.s.previews.changed, nil
+		return &spaceOf(p.scope.Space).previews.changed, nil
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		return waiting
@@ -244,8 +246,8 @@ func (lt *Latest) AwaitHistory(ctx context.Context, space authority.SpaceID, res
 func (lt *Latest) AwaitListing(ctx context.Context, space authority.SpaceID, in authority.ScopeID, unshown []item.ResourceID) (waited bool, _ error) {
 	n := lt.node
 	coming := func() (*broadcast, error) {
-		if sc := n.openScope(space, in); sc != nil && sc.s.previews.of(sc) != nil && sc.s.previews.of(sc).brings(unshown) {
-			return &sc.s.previews.changed, nil
+		if sc := n.history.OpenScope(space, in); sc != nil && spaceOf(sc.Space).previews.of(sc) != nil && spaceOf(sc.Space).previews.of(sc).brings(unshown) {
+			return &spaceOf(sc.Space).previews.changed, nil
 		}
 		return nil, nil
 	}

@@ -1,7 +1,5 @@
 package replicate
 
-import "time"
-
 // What another peer can make this one keep.
 const (
 	// maxChannels bounds the spaces open on one connection.
@@ -28,26 +26,11 @@ const (
 	maxStrangeHeads = 32
 	maxHeldBack     = 1 << 20
 	maxAllHeldBack  = 32 << 20
-	// In each recordRationEvery, a space takes memberRecordBytes of new records from a person
-	// who is no admin or host, and outsiderRecordBytes from all who are not members together.
-	memberRecordBytes   = 16 << 20
-	outsiderRecordBytes = 4 << 20
-	recordRationEvery   = 24 * time.Hour
 	// maxStampedHeads is the most heads that this node's items cite.
 	maxStampedHeads = 256
 	// maxOfferedBytes bounds the records of spaces that this peer is not yet known
 	// to belong to, over all connections.
 	maxOfferedBytes = 128 << 20
-	// maxHandOverBytes bounds what one person may send of a space's scopes that they are no
-	// longer in, and maxAllHandOverBytes what all such people may.
-	maxHandOverBytes    = 256 << 20
-	maxAllHandOverBytes = 1 << 30
-	// maxOverheadBytes bounds each of one author's epochs, notes and vouches in one space. It bounds its envelopes too, or in a
-	// large space envelopeBytesPerMember does. Past so many of its erasures or reports, it bounds how far those may exceed a quota.
-	maxOverheadBytes       = 256 << 20
-	envelopeBytesPerMember = 256 << 10
-	// noteBytesPerVersion is how much more room notes get for each version, since inventories list them: twice a listing.
-	noteBytesPerVersion = 128
 	// Past fewParked items, what they need is left to the comparison that is under way.
 	fewParked = 32
 	// maxExpected bounds the items that a host may have promised, and those that parked ones are remembered to have lacked.
@@ -78,6 +61,8 @@ const (
 	throttleAtBytes = 16 << 20
 	// maxEventBytes holds bulk work back while the observer is behind.
 	maxEventBytes = 16 << 20
+	// maxSpareEvents is the longest list of events that is kept to be used again.
+	maxSpareEvents = 8
 	// farBehind is how many landmarks a node must lack to take records from one peer at a time.
 	// They double in distance, so that is 16 records.
 	farBehind = 5
@@ -107,8 +92,6 @@ const (
 const (
 	// smallCatchUp is the most bytes of blobs that go with their items. Past it the items go first.
 	smallCatchUp = 512 << 10
-	// maxSorted is the most items that a comparison names and puts in order of need. The rest are found by scanning.
-	maxSorted = 16384
 	// maxGaps bounds the runs of items that comparisons may leave to be scanned for. Past it the connection is closed.
 	maxGaps = 65536
 	// listingBytes is the most that an item is without its blobs, unless it lists hundreds of them.
@@ -152,6 +135,13 @@ const (
 	maxShortcutHosts = 6
 	// directPeers is how many members a device keeps in step with when no host is in reach.
 	directPeers = 2
+	// A space with over mostWithoutSwarm devices forms a swarm instead, in which each calls swarmPeers for each scope.
+	mostWithoutSwarm = 1 + directDials
+	swarmPeers       = 4
+	// A comparison there only names the versions among a scope's last mostNamedRecent items.
+	mostNamedRecent = 2048
+	// maxKeyless bounds the keys that a device remembers to seal for colleagues, once it has them itself.
+	maxKeyless = 256
 	// directDials is how many members it tries at once, and directReach how far down the list it goes.
 	directDials = 8
 	directReach = 128
@@ -187,8 +177,7 @@ const (
 
 // Carriers and their readers.
 const (
-	// carriedItems is how many of a scope's latest items go to readers by their relays, and maxForwarded how many may wait there for one reader.
-	carriedItems = 4096
+	// maxForwarded is how many items may wait at a relay for one reader.
 	maxForwarded = 1024
 	// maxStreams bounds the versions that a space is passing on in pieces. A channel with fewPieces queued is behind, and gets them whole.
 	maxStreams = 64
@@ -197,51 +186,10 @@ const (
 	maxBooked = 1 << 16
 )
 
-// Erasing.
-const (
-	// maxReportingDevices is the largest space in which devices report what they have erased. Hosts always do.
-	maxReportingDevices = 1024
-)
-
 // What the store keeps.
 const (
 	// maxStateMarks is how many marks of saved writes a space keeps before it replaces them with a summary.
 	maxStateMarks = 512
-	// maxDatedReceipts bounds those that a space keeps, and pruneReceiptsEvery is how many it takes before it drops the spent ones.
-	maxDatedReceipts   = 4096
-	pruneReceiptsEvery = 256
-)
-
-// Archiving.
-const (
-	// archiveBatch is how many items go to the archive at a time. A node with fewer old versions has none.
-	archiveBatch = 8192
-	// deviceArchiveBatch takes less memory, and more writing. hostArrears is how many batches of history a host takes ahead of its archive.
-	deviceArchiveBatch = 4096
-	hostArrears        = 4
-	// startArrears is how many batches a start reads ahead of its archive.
-	startArrears = 32
-	// recentShare sets how many of a scope's latest items stay in memory, as a fraction of a batch: 32 on a host.
-	recentShare = 256
-	// archivePage is how many records are read under the lock at a time.
-	archivePage = 2048
-	// maxListed is how many records of a history stay loaded once it has been listed. It covers the API's longest page.
-	maxListed = 5 * archivePage
-	// loadedShards is how many maps share the archived entries that are in use.
-	loadedShards = 64
-	// maxRunItem is the largest item, with its blobs, that the archiver reads together with its neighbours.
-	maxRunItem = 8 << 10
-	// historyPage is archivePage for the records of one document, which lie far apart.
-	historyPage = 256
-	// ghostsPerItem is how many ghosts count as one item of a batch.
-	ghostsPerItem = 2
-	// tombsPerPage is how many archived orders are looked at under the lock at a time, and maxOpenTombs how many stay read.
-	tombsPerPage = 32
-	maxOpenTombs = 4
-	// maxPlacements bounds the versions of one document whose places are kept with its tombs.
-	maxPlacements = 16
-	// maxRemembered is how many searches of the archive are remembered.
-	maxRemembered = 64
 )
 
 // Previews.

@@ -53,9 +53,9 @@ func (c *channel) onLineage(r *authority.Record) {
 	c.reassess()
 	s.reroute()
 	s.pending.recheck()
-	for _, sc := range s.scopes {
-		if sc.handOver != nil {
-			sc.handOver.retry.start(s, 0)
+	for _, sc := range s.Scopes {
+		if workOf(sc).handOver != nil {
+			workOf(sc).handOver.retry.Start(s.wakeIn(0))
 		}
 	}
 }

@@ -1,16 +1,16 @@
 package replicate
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/agenda"
-	"harborline/internal/base/await"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/carry"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -25,8 +25,6 @@ type Link struct {
 	chain  identity.Chain
 	since  time.Time
 	closed bool
-	// knows is empty until the other end has greeted this one.
-	knows protocol.Vocabulary
 
 	channels    map[protocol.Channel]*channel
 	lastChannel protocol.Channel
@@ -44,7 +42,7 @@ type Link struct {
 	// ready are the channels that may have something to send.
 	ready       []*channel
 	parkedBytes int
-	pumpNow     await.Bell
+	pumpNow     pumpBell
 	// flushAt is set while unhurried messages wait.
 	flushAt  time.Time
 	nextLook *agenda.Slot[*Link]
@@ -59,6 +57,7 @@ type Link struct {
 	writer   writer
 	renewal  renewal
 	liveness liveness
+	heart    heart
 }
 
 // Attach starts using a connection. The caller must feed its frames to Receive,
@@ -66,14 +65,15 @@ type Link struct {
 func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 	n.lock()
 	defer n.unlock()
-	l := &Link{n: n, port: port, peer: port.Peer(), dialed: dialed, pumpNow: await.NewBell(), since: n.now, usedAt: n.now}
-	l.writer.link, l.renewal.link, l.nextLook = l, l, n.watch.looks.NewSlot(l)
+	l := &Link{n: n, port: port, peer: port.Peer(), dialed: dialed, since: n.now, usedAt: n.now}
+	l.writer.link, l.renewal.link, l.heart.link, l.nextLook = l, l, l, n.watch.looks.NewSlot(l)
 	l.liveness = liveness{link: l, sentAt: n.now, heardAt: n.now, wellSince: n.now, patience: 1 - n.jitter.Float64()/2}
+	l.pumpNow.link = l
 	l.writer.path.Wake = l.pumpNow.Ring
 	port.Consult(facts{l})
 	n.links = append(n.links, l)
 	if dialed {
-		l.send(&protocol.Hello{Knows: protocol.Known(), Chain: n.cfg.Device.Chain().Marshal()})
+		l.send(&protocol.Hello{Chain: n.cfg.Device.Chain().Marshal()})
 		if r := n.dialer.remote(l.peer); r.dialing {
 			l.liveness.roundTrip = n.now.Sub(r.at) / 2 // Until it is measured: a dial takes two.
 		}
@@ -83,20 +83,6 @@ func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 		l.detach()
 	}
 	return l
-}
-
-// Understands reports whether the other end is known to understand a type of message.
-func (l *Link) Understands(m protocol.Message) bool {
-	l.n.lock()
-	defer l.n.unlock()
-	return l.understands(m)
-}
-
-func (l *Link) understands(m protocol.Message) bool {
-	if l.dialed && !l.liveness.echoAt.IsZero() {
-		return cmp.Or(l.knows, protocol.Known()).Has(m)
-	}
-	return l.knows.Has(m)
 }
 
 // Close ends the connection. It is harmless to call it again.
@@ -115,7 +101,7 @@ func (l *Link) detach() {
 	l.nextLook.Cancel()
 	l.port.Close()
 	l.pumpNow.Ring()
-	n.links = remove(n.links, l)
+	n.links = collect.Remove(n.links, l)
 	n.uplink.Leave(&l.writer.path)
 	for _, c := range l.sortedChannels() {
 		c.detach()
@@ -124,13 +110,6 @@ func (l *Link) detach() {
 		n.dialer.disconnected(l)
 	}
 	n.fetches.changed.fire()
-}
-
-func remove[T comparable](list []T, x T) []T {
-	if i := slices.Index(list, x); i >= 0 {
-		return slices.Delete(list, i, i+1)
-	}
-	return list
 }
 
 func (l *Link) sortedChannels() []*channel {
@@ -155,6 +134,6 @@ func (l *Link) send(m protocol.Message) {
 // sendSoon lets what is queued wait for other traffic to go with, but not for long.
 func (l *Link) sendSoon(within time.Duration) {
 	// Deadlines fall on a common grid, so that one look at the links serves many.
-	l.flushAt = earlier(l.flushAt, l.n.now.Add(within).Truncate(flushGrid))
+	l.flushAt = pace.Earlier(l.flushAt, l.n.now.Add(within).Truncate(flushGrid))
 	l.bookLook()
 }

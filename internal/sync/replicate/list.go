@@ -4,16 +4,10 @@ import (
 	"errors"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 )
-
-// openScope returns a scope whose items may be read locally, or nil.
-func (n *Node) openScope(space authority.SpaceID, scope authority.ScopeID) *scope {
-	if s := n.spaces[space]; s != nil && s.byScope[scope].open() {
-		return s.byScope[scope]
-	}
-	return nil
-}
 
 // Items lists a scope's items of one kind, in the order that they arrived.
 func (rd *Reader) Items(space authority.SpaceID, scope authority.ScopeID, kind item.Kind) []item.ID {
@@ -21,15 +15,15 @@ func (rd *Reader) Items(space authority.SpaceID, scope authority.ScopeID, kind i
 	n.lock()
 	defer n.unlock()
 	var list []item.ID
-	sc := n.openScope(space, scope)
+	sc := n.history.OpenScope(space, scope)
 	for next, more := uint64(0), sc != nil; more; more = next != 0 {
-		entries := sc.keysAndNotes
-		if mayBeArchived(kind) {
-			entries, next = sc.entriesFrom(next, everySeq)
+		entries := sc.KeysAndNotes
+		if history.MayBeArchived(kind) {
+			entries, next = sc.EntriesFrom(next, history.EverySeq)
 		}
 		for _, e := range entries {
-			if e.kind == kind {
-				list = append(list, e.id)
+			if e.Kind == kind {
+				list = append(list, e.ID)
 			}
 		}
 	}
@@ -57,45 +51,36 @@ type Document struct {
 	Previewed bool
 }
 
-func (d *document) describe() Document {
-	return Document{Resource: d.id, Scope: d.scope.id, Heads: ids(d.soundFirst()), Versions: len(d.versions) + d.archivedVersions(), SetAside: d.setAside, Damaged: d.damaged > 0,
-		Unseen: d.unseen(), Disputed: d.disputed(), Partial: d.blobs.absent > 0, Pinned: d.pinned()}
+func describeDocument(d *history.Document) Document {
+	return Document{Resource: d.ID, Scope: d.Scope.ID, Heads: history.IDs(d.SoundFirst()), Versions: len(d.Versions) + d.ArchivedVersions(), SetAside: d.SetAside, Damaged: d.Damaged > 0,
+		Unseen: d.Unseen(), Disputed: d.Disputed(), Partial: d.Blobs.Absent > 0, Pinned: d.Pinned()}
 }
 
 // Documents lists the resources of a scope that have a version.
 func (rd *Reader) Documents(space authority.SpaceID, in authority.ScopeID) (list []Document) {
 	n := rd.node
 	n.inPages(func(from int) bool {
-		sc := n.openScope(space, in)
+		sc := n.history.OpenScope(space, in)
 		if sc == nil {
 			return false
 		}
-		for _, d := range pageOf(sc.documents, from) {
-			if len(d.versions) > 0 {
-				list = append(list, d.describe())
+		for _, d := range pageOf(sc.Documents, from) {
+			if len(d.Versions) > 0 {
+				list = append(list, describeDocument(d))
 			}
 		}
-		return from+backlogPage < len(sc.documents)
+		return from+pace.BacklogPage < len(sc.Documents)
 	})
 	return list
 }
 
 // inPages calls page, with the place at which each page begins, until it returns false. Other spaces get the lock in between.
 func (n *Node) inPages(page func(from int) (more bool)) {
-	for from, more := 0, true; more; from += backlogPage {
+	for from, more := 0, true; more; from += pace.BacklogPage {
 		n.lock()
 		more = page(from)
 		n.unlock()
 	}
-}
-
-func (n *Node) openDocument(space authority.SpaceID, resource item.ResourceID) *document {
-	if s := n.spaces[space]; s != nil {
-		if d := s.documents[resource]; d != nil && d.scope.open() && len(d.versions) > 0 {
-			return d
-		}
-	}
-	return nil
 }
 
 // Document returns one resource, if it has a version here.
@@ -103,21 +88,16 @@ func (rd *Reader) Document(space authority.SpaceID, resource item.ResourceID) (D
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	if d := n.openDocument(space, resource); d != nil {
-		return d.describe(), true
+	if d := n.history.OpenDocument(space, resource); d != nil {
+		return describeDocument(d), true
 	}
 	return Document{}, false
 }
 
-// offersBlobs reports whether an item has blobs that are here, and that count.
-func (e *entry) offersBlobs() bool {
-	return e.blobSize() > 0 && e.scope.held && !e.damaged && !e.erased && !e.bare() && e.doc.finished(e)
-}
-
 // Blobs calls f with the ID of every blob that is here, of the scopes that this node may hold.
 func (rd *Reader) Blobs(f func(item.BlobID)) (err error) {
-	for _, sc := range rd.node.scopes() {
-		rd.node.eachStored(sc, new(uint64), everySeq, (*entry).offersBlobs, func(at location) bool {
+	for _, sc := range rd.node.history.Scopes() {
+		rd.node.history.EachStored(sc, new(uint64), history.EverySeq, (*history.Entry).OffersBlobs, func(at history.Location) bool {
 			it, readErr := rd.readItem(at)
 			if errors.Is(readErr, ErrClosed) {
 				err = readErr
@@ -133,5 +113,5 @@ func (rd *Reader) Blobs(f func(item.BlobID)) (err error) {
 }
 
 func pageOf[T any](list []T, from int) []T {
-	return list[min(len(list), from):min(len(list), from+backlogPage)]
+	return list[min(len(list), from):min(len(list), from+pace.BacklogPage)]
 }

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -10,7 +11,7 @@ import (
 
 // mayList reports whether a queued item can go without its blobs.
 func (c *channel) mayList(o *outgoing) bool {
-	return c.space.host && !c.host && o.listable && o.entry != nil && o.entry.worthListing() && !o.entry.erased &&
+	return c.space.host && !c.host && o.listable && o.entry != nil && o.entry.WorthListing() && !o.entry.Erased &&
 		o.flags&(protocol.WantReceipt|protocol.Bare) == 0
 }
 
@@ -24,22 +25,22 @@ func (c *channel) leavesToRelay(o *outgoing) bool {
 // leaveToRelay follows a reader's move to a relay, which takes over the blobs that the reader was owed.
 func (c *channel) leaveToRelay() {
 	unbegun := func(o *outgoing) bool { return o.lane >= storedLane && c.link.writer.offsetOf(o.lane, o) == 0 }
-	var owed batches[protocol.Priority, item.ID]
+	var owed pace.Batches[protocol.Priority, item.ID]
 	c.queue.drop(func(o *outgoing) bool {
 		moves := o.backfill && o.entry != nil && c.carries(o.entry) && unbegun(o)
 		if moves && o.lane == storedLane {
-			owed.add(protocol.Soon, o.entry.id)
+			owed.Add(protocol.Soon, o.entry.ID)
 		} else if moves {
-			owed.add(protocol.Later, o.entry.id)
+			owed.Add(protocol.Later, o.entry.ID)
 		}
 		return moves
 	})
 	for _, e := range c.backlog.blobs {
 		if c.backlog.owed[e] && c.carries(e) {
-			owed.add(protocol.Later, e.id)
+			owed.Add(protocol.Later, e.ID)
 		}
 	}
-	owed.each(func(p protocol.Priority, ids []item.ID) {
+	owed.Each(func(p protocol.Priority, ids []item.ID) {
 		c.backlog.onWantBlobs(&protocol.WantBlobs{Priority: p, IDs: ids})
 	})
 	for _, queue := range c.queue.lanes[storedLane:] {
@@ -58,7 +59,7 @@ func (c *channel) leaveToRelay() {
 // list makes an item that is about to be queued go without its blobs.
 func (c *channel) list(o *outgoing) {
 	o.flags |= protocol.Bare
-	if disk := &c.link.n.disk; o.entry != nil && o.entry.ref > disk.durable { // A crash here must not leave an item whose blobs are nowhere.
-		disk.wantSyncTo(o.entry.ref)
+	if disk := &c.link.n.disk; o.entry != nil && o.entry.Ref > disk.durable { // A crash here must not leave an item whose blobs are nowhere.
+		disk.wantSyncTo(o.entry.Ref)
 	}
 }

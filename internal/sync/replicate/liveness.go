@@ -2,15 +2,18 @@ package replicate
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/heartbeat"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
-// A link is tested when it has been slow to do something, and when it is silent
-// by the end that expects pushes from it. When one of a device's links fails it
+// A link is tested when it has been slow to do something, and by the end that expects pushes
+// from it when it is silent or a heartbeat is overdue. When one of a device's links fails it
 // tests the rest: what cuts one link often cuts several.
 
 // liveness tells a link that is slow from one that is dead.
@@ -30,6 +33,7 @@ type liveness struct {
 	stalled  bool
 	// delayed is set while echoes take so long that what arrives over the link may be old news.
 	delayed bool
+	word    heartbeat.Word
 	// wellSince is when the link last recovered, or began.
 	wellSince time.Time
 	// roundTrip is a running average of the time to an answer, and leastTrip the shortest.
@@ -89,14 +93,27 @@ func (lv *liveness) answerTime(least time.Duration) time.Duration { return max(l
 // clears it, so a link that has failed in one direction is caught too.
 func (lv *liveness) suspect() { lv.ping(minPingWait) }
 
-func (lv *liveness) ping(wait time.Duration) {
+func (lv *liveness) ping(wait time.Duration) { lv.pingWithin(lv.pingTime(wait)) }
+
+// pingTime is how long a Pong may take: least, or more on a slow link.
+func (lv *liveness) pingTime(least time.Duration) time.Duration {
+	return min(max(lv.answerTime(least), lv.link.n.slack()), lv.deadTime()/2, maxPingWait)
+}
+
+// pingLate is a routine test that has been due for some time. That counts towards its wait, so that a dead link is noticed no later for it.
+func (lv *liveness) pingLate(late time.Duration) {
+	wait := lv.pingTime(routinePingWait)
+	lv.pingWithin(max(wait-late, min(wait, max(minPingWait, 2*lv.roundTrip))))
+}
+
+func (lv *liveness) pingWithin(wait time.Duration) {
 	l := lv.link
 	if lv.pongBy.IsZero() {
 		lv.pingedAt, lv.beforePong = l.n.now, l.port.Received()
 		lv.pingWanted = true
 		l.pumpNow.Ring()
 	}
-	lv.pongBy = earlier(lv.pongBy, l.n.now.Add(min(max(lv.answerTime(wait), l.n.slack()), lv.deadTime()/2, maxPingWait)))
+	lv.pongBy = pace.Earlier(lv.pongBy, l.n.now.Add(wait))
 	l.bookLook()
 }
 
@@ -119,6 +136,7 @@ func (lv *liveness) onPong(heard time.Time) {
 		return
 	}
 	lv.echoAt = n.now
+	lv.heard(heard.Add(-trip))
 	if lv.observeRoundTrip(trip); l.dialed {
 		n.watch.slowness.observe(n.now, trip-lv.distance())
 	}
@@ -136,6 +154,67 @@ func (lv *liveness) onPong(heard time.Time) {
 	lv.setStalled(false)
 	l.bookLook()
 }
+
+// onAnswer follows the answer to a renewal, from which heartbeats are dated.
+func (lv *liveness) onAnswer(askedAt time.Time) {
+	l := lv.link
+	lv.heard(askedAt)
+	if l.heart.listener.Answered(l.n.now, askedAt, lv.distance()); l.heart.listener.Expects(l.n.now) && lv.leastTrip > 0 {
+		lv.observeRoundTrip(l.n.now.Sub(askedAt))
+	}
+}
+
+// onBeat takes a heartbeat as an echo that nobody asked for. It shows nothing of the way out, so it ends no test and no delay.
+func (lv *liveness) onBeat(trip heartbeat.Trip) {
+	l := lv.link
+	lv.heard(l.n.now.Add(-trip.Likely))
+	if l.dialed {
+		l.n.watch.slowness.observe(l.n.now, trip.Least-lv.distance())
+	}
+	if lv.leastTrip > 0 && l.writer.path.OldestMark().IsZero() { // Or the queue of the last large write would count for long.
+		lv.observeRoundTrip(max(trip.Least, lv.leastTrip))
+	}
+	if !lv.delayed {
+		if lv.setDelayed(trip.Most); lv.delayed {
+			lv.measure()
+		}
+	}
+}
+
+// wordAt returns when the other end last showed how old its news is.
+func (lv *liveness) wordAt() time.Time {
+	return pace.Later(lv.echoAt, lv.link.heart.listener.HeardAt())
+}
+
+// heard follows a word that left the other end at some time, or later.
+func (lv *liveness) heard(sentAt time.Time) {
+	lv.word.Heard(sentAt)
+	lv.ageWord()
+}
+
+// ageWord notices when a host's last word has grown too old to rest on, or a newer one has come. It tests nothing and leaves nobody, so patience plays no part.
+func (lv *liveness) ageWord() {
+	l := lv.link
+	if lv.word.Age(l.n.now, l.since, lv.distance()) {
+		for _, c := range l.sortedChannels() {
+			if c.restsOnWord() {
+				c.restep()
+			}
+		}
+	}
+	l.bookLook()
+}
+
+// doubtAt returns when to look at the word's age ahead of the next tick, or zero. A link that nothing rests on wakes nobody.
+func (lv *liveness) doubtAt() time.Time {
+	if at := lv.word.Due(); !at.IsZero() && slices.ContainsFunc(lv.link.sortedChannels(), (*channel).restsOnWord) {
+		return at
+	}
+	return time.Time{}
+}
+
+// restsOnWord reports whether the other end is a host that would have pushed whatever it had before its last word.
+func (c *channel) restsOnWord() bool { return c.host && c.mode == protocol.Full }
 
 // measure asks for an echo, unless one is awaited. It does not test the link.
 func (lv *liveness) measure() {
@@ -191,7 +270,14 @@ func (lv *liveness) inspect() {
 		l.usedAt = n.now
 	}
 	l.renewal.tick()
+	l.heart.tick()
+	lv.ageWord()
+	wordAt := pace.Later(lv.wordAt(), l.since)
+	beats := quiet == pingAfter && l.heart.listener.Expects(n.now) && !lv.delayed && !l.renewal.unanswered()
 	if marked := l.writer.path.OldestMark(); !marked.IsZero() && !lv.delayed {
+		if l.heart.listener.Expects(n.now) {
+			marked = pace.Earlier(marked, wordAt.Add(heartbeat.Every))
+		}
 		if lv.setDelayed(n.now.Sub(marked)); lv.delayed && quiet == pingAfter {
 			lv.ping(routinePingWait)
 		}
@@ -204,16 +290,20 @@ func (lv *liveness) inspect() {
 	if !lv.pongBy.IsZero() {
 		unanswered = n.now.Sub(lv.pingedAt)
 	}
-	if marked := l.writer.path.OldestMark(); !marked.IsZero() && n.now.Sub(later(marked, later(lv.echoAt, n.wokeAt))) >= abandonedAfter {
+	if marked := l.writer.path.OldestMark(); !marked.IsZero() && n.now.Sub(pace.Later(marked, pace.Later(lv.echoAt, n.wokeAt))) >= abandonedAfter {
 		unanswered = abandonedAfter
 	}
-	echoDue := quiet == pingAfter && n.now.Sub(later(lv.echoAt, l.since)) >= pingAfter
+	echoDue := quiet == pingAfter && n.now.Sub(pace.Later(lv.echoAt, l.since)) >= pingAfter
 	switch {
 	case min(silence, unanswered) >= lv.deadTime(), max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
 		l.detach()
+	case lv.sluggish() && n.now.Sub(lv.pingedAt) >= pingAfter: // To see it recover.
+		lv.ping(routinePingWait)
+	case beats && n.now.Sub(wordAt) < heartbeat.Overdue:
+	case beats && silence > 0:
+		lv.pingLate(n.now.Sub(wordAt) - heartbeat.Overdue)
 	case quiet > 0 && silence >= time.Duration(lv.patience*float64(quiet)),
-		echoDue && silence > 0,                               // The same Ping serves as a test.
-		lv.sluggish() && n.now.Sub(lv.pingedAt) >= pingAfter: // To see it recover.
+		echoDue && silence > 0: // The same Ping serves as a test.
 		lv.ping(routinePingWait)
 	case echoDue:
 		lv.measure()
@@ -230,7 +320,7 @@ func (lv *liveness) uses() (used bool, quiet time.Duration) {
 		if !c.opener && c.membership == authority.Stranger {
 			continue
 		}
-		if used = true; c.mode == protocol.Full && (c.opener || c.host || !l.n.cfg.Community) || c.mode == protocol.Feed && c.opener {
+		if used = true; c.mode == protocol.Full && (c.opener || c.host || !l.n.cfg.Community) || c.mode == protocol.Feed && c.opener || c.host && c.space.host {
 			return true, pingAfter
 		}
 	}

@@ -125,9 +125,19 @@ func (fd *feed) book(copies uint32) {
 	}
 }
 
+// unbook ends a booking. Otherwise one crowded moment would have every later write of the space followed by reports of load.
+func (fd *feed) unbook() {
+	if fd.taken.made {
+		fd.taken = booking{}
+		fd.channel.send(controlLane, &protocol.Carry{Copies: protocol.Released})
+	}
+}
+
 func (fd *feed) onCarry(m *protocol.Carry) {
 	c := fd.channel
-	if s := c.space; c.host && (s.host || s.relaying) {
+	if s := c.space; m.Copies == protocol.Released {
+		fd.given = nil
+	} else if c.host && (s.host || s.relaying) {
 		fd.given = cmp.Or(fd.given, &booking{made: true})
 		fd.given.copies = min(m.Copies, maxBooked)
 		s.steering.reportLoad()

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/lostrecords"
 )
 
@@ -26,13 +28,13 @@ type lostRecords struct {
 // cited returns records that the space's items show it to have had. The last record is named by no other, but what was written after it cites it.
 func (ld *loader) cited() (list []authority.RecordID) {
 	s := ld.space
-	for _, sc := range s.scopes {
-		for _, sg := range sc.signers {
-			list = append(list, sg.grants...)
+	for _, sc := range s.Scopes {
+		for _, sg := range sc.Signers {
+			list = append(list, sg.Grants...)
 		}
-		for _, entries := range [][]*entry{sc.entries, sc.keysAndNotes, sc.ownEnvelopes} {
+		for _, entries := range [][]*history.Entry{sc.Entries, sc.KeysAndNotes, sc.OwnEnvelopes} {
 			for _, e := range entries[max(0, len(entries)-citingItems):] {
-				if it, err := s.n.readStoredItem(e.id, e.ref, e.rawSize); err == nil { // Whoever reads a damaged one next has it repaired.
+				if it, err := s.n.history.ReadStoredItem(e.ID, e.Ref, e.RawSize); err == nil { // Whoever reads a damaged one next has it repaired.
 					list = append(list, it.Heads...)
 				}
 			}
@@ -48,7 +50,7 @@ const citingItems = 8
 func (ld *loader) awaitsRecords(found *storedRecords, intact []*authority.Record) bool {
 	s := ld.space
 	lost := &lostRecords{Gap: lostrecords.Find(intact, ld.cited()), found: found}
-	alone := len(lost.Sources(s.n.self, true)) == 0 && len(remove(slices.Clone(s.routes.seeds), s.n.self)) == 0 && slices.ContainsFunc(intact, isGenesis)
+	alone := len(lost.Sources(s.n.self, true)) == 0 && len(collect.Remove(slices.Clone(s.routes.seeds), s.n.self)) == 0 && slices.ContainsFunc(intact, isGenesis)
 	if lost.Len() == 0 || alone {
 		return false
 	}

@@ -7,8 +7,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -56,25 +60,13 @@ func (n *Node) SetNeighbours(space authority.SpaceID, devices []identity.DeviceI
 	}
 }
 
-// announcedFirst orders the members that a device turns to with no host in reach. In a large space few have announced
-// an address, and a call to any other goes through community peers, where it may hang.
-func (nb *neighbours) announcedFirst(s *space, members []identity.DeviceID) []identity.DeviceID {
-	if len(members) <= directDials {
-		return members
-	}
+// announced returns the members that have announced an address. In a large space few have, and a call to any other goes through community peers, where it may hang.
+func (nb *neighbours) announced(s *space) []identity.DeviceID {
 	if s.n.now.Sub(nb.askedAt) >= otherBackoff {
 		nb.askedAt = s.n.now
-		s.n.emit(Event{Kind: NeighboursWanted, Space: s.id})
+		s.n.emit(observe.Event{Kind: observe.NeighboursWanted, Space: s.id})
 	}
-	var first, rest []identity.DeviceID
-	for _, member := range members {
-		if slices.Contains(nb.candidates, member) {
-			first = append(first, member)
-		} else {
-			rest = append(rest, member)
-		}
-	}
-	return append(first, rest...)
+	return nb.candidates
 }
 
 // neighbours are the devices that one space borrows from.
@@ -114,13 +106,13 @@ func (nb *neighbours) watch(s *space) {
 	table := &s.asking.table
 	if s.due(nb.askAt) {
 		nb.askAt = s.wakeIn(askForNeighboursEvery)
-		s.n.emit(Event{Kind: NeighboursWanted, Space: s.id})
+		s.n.emit(observe.Event{Kind: observe.NeighboursWanted, Space: s.id})
 	}
-	if wanted := !table.Idle() && (nb.seeking || s.blobs.absent >= borrowAbove && table.Planned() > 0); wanted == nb.seeking {
+	if wanted := !table.Idle() && (nb.seeking || s.Blobs.Absent >= borrowAbove && table.Planned() > 0); wanted == nb.seeking {
 		nb.turnAt = time.Time{}
 		return
 	}
-	if nb.turnAt = earlier(nb.turnAt, s.n.now.Add(borrowAfter)); !s.due(nb.turnAt) {
+	if nb.turnAt = pace.Earlier(nb.turnAt, s.n.now.Add(borrowAfter)); !s.due(nb.turnAt) {
 		return
 	}
 	if len(nb.candidates) > 0 {
@@ -154,7 +146,7 @@ func (nb *neighbours) call(s *space) {
 		}
 	}
 	if len(was) == 0 && len(nb.called) > 0 {
-		s.blobs.want()
+		s.backfill.want()
 	}
 }
 
@@ -166,7 +158,7 @@ func (nb *neighbours) reach(s *space, peer identity.DeviceID) (dialling bool) {
 	switch {
 	case c != nil && c.wanted, r.link != nil && !r.direct, c == nil && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.peer == peer }):
 	case c != nil && (!c.link.well() || c.theirs&protocol.Lends == 0 && n.reached(c.opened.Add(grace+c.link.liveness.allowance()))):
-		put(&nb.tried, peer, n.now)
+		collect.Put(&nb.tried, peer, n.now)
 		rt.chooseAt(n.now.Add(retryNeighbourAfter))
 	case c != nil, r.link != nil && (!r.link.since.Before(nb.tried[peer]) || !n.now.Before(retryAt)):
 		if c == nil {
@@ -179,8 +171,8 @@ func (nb *neighbours) reach(s *space, peer identity.DeviceID) (dialling bool) {
 	case !r.dialing && n.now.Before(retryAt):
 		rt.chooseAt(retryAt)
 	default:
-		if r.waiting = append(remove(r.waiting, s), s); !r.dialing {
-			put(&nb.tried, peer, n.now)
+		if r.waiting = append(collect.Remove(r.waiting, s), s); !r.dialing {
+			collect.Put(&nb.tried, peer, n.now)
 			n.dialer.dial(r, Dial{Space: s.id, Peer: peer, Direct: true})
 		}
 		if dialling = n.now.Before(r.at.Add(grace / 2)); dialling {
@@ -286,9 +278,9 @@ func (ld *lending) endTurn(c *channel) {
 }
 
 // noteLent follows the sending of an item to a neighbour.
-func (c *channel) noteLent(e *entry) {
+func (c *channel) noteLent(e *history.Entry) {
 	n := c.link.n
-	if n.stats.BytesLent += uint64(e.size); c.queue.length(bulkLane) == 1 {
+	if n.stats.BytesLent += uint64(e.Size); c.queue.length(bulkLane) == 1 {
 		n.lending.endTurn(c)
 	}
 }

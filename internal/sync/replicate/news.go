@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/protocol"
 )
 
@@ -30,16 +31,16 @@ func (n *Node) askForItems(space authority.SpaceID, scope authority.ScopeID, sin
 	if err != nil {
 		return false
 	}
-	sc := s.byScope[scope]
+	sc := s.ByScope[scope]
 	if sc == nil || s.host || len(s.graph.Hosts()) == 0 {
 		return true
 	}
 	gave, inStep, owed := map[identity.DeviceID]bool{}, false, false
 	for _, c := range s.channels {
-		if !c.host || !c.shares(sc.main) {
+		if !c.host || !c.shares(sc.Main) {
 			continue
 		}
-		if c.compare.provenSince(sc.main, since) {
+		if c.compare.provenSince(sc.Main, since) {
 			gave[c.link.peer], inStep = true, inStep || c.theirs&protocol.Current != 0
 		} else {
 			owed = owed || c.serves()
@@ -78,8 +79,11 @@ type freshComparison struct {
 }
 
 // provenSince reports whether a comparison has begun and ended since some time. If not, it sees that one is on its way.
-func (cs *comparisons) provenSince(set *itemSet, since time.Time) bool {
-	v := &cs.sets[set.slot]
+func (cs *comparisons) provenSince(set *history.ItemSet, since time.Time) bool {
+	v := &cs.sets[set.Slot]
+	if v.fresh == nil {
+		v.fresh = new(freshComparison)
+	}
 	if !v.fresh.proven.Before(since) {
 		return true
 	} else if cs.channel.mode != protocol.Full {
@@ -97,7 +101,7 @@ func (cs *comparisons) provenSince(set *itemSet, since time.Time) bool {
 
 // ended follows a comparison that has kept nothing back, and that began at some count of doubts.
 func (f *freshComparison) ended(begunAt uint32) {
-	if !f.asked.IsZero() && begunAt >= f.count {
+	if f != nil && !f.asked.IsZero() && begunAt >= f.count {
 		f.proven, f.asked = f.asked, time.Time{}
 	}
 }

@@ -35,20 +35,16 @@ import (
 	"harborline/internal/sync/archive"
 	"harborline/internal/sync/carry"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/proofs"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/uplink"
 )
 
-// Errors that callers tell apart.
-var (
-	ErrNotFound  = errors.New("not found")
-	ErrForbidden = errors.New("this device does not have that access")
-	ErrStale     = errors.New("access changed while the write was being prepared")
-	ErrDamaged   = errors.New("the stored copy is damaged, and is being fetched again from other peers")
-	ErrNoRoom    = errors.New("the disk or the quota is full")
-	ErrClosed    = errors.New("the peer is shutting down")
-)
+// ErrStale is one of the errors that callers tell apart. names.go has others.
+var ErrStale = errors.New("access changed while the write was being prepared")
 
 // Config describes a Node. Device and Store are required.
 type Config struct {
@@ -64,6 +60,8 @@ type Config struct {
 	// MustRestart is called, under the node's lock, if the node has stopped because the archive is damaged.
 	// Opening the store and the node again mends that.
 	MustRestart func()
+	// Rules lets a test have the node take a later rule set for one that it knows.
+	Rules uint64
 	// Community makes the node accept spaces that name it as a host.
 	Community bool
 	// HostsOnly keeps the node from ever dialling a device that is not a host.
@@ -76,9 +74,9 @@ type Config struct {
 	Dial func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (*gate.Port, error)
 	// DialDirectly is Dial for a neighbour. It goes through no community peer.
 	DialDirectly func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (*gate.Port, error)
-	// Admit says whether a community peer hosts for these owners. Nil admits all.
+	// Admit says whether a community peer takes a space on. Nil admits all.
 	// It is called under the node's lock.
-	Admit func(owners []identity.PersonID) bool
+	Admit func(Offer) bool
 	// Hosted says whether it took a space on before its store was lost. It takes that back whatever Admit says. It may be nil.
 	Hosted func(authority.SpaceID) bool
 	// FailTogether, if set, reports whether two community peers have the same provider. It is called under the node's lock.
@@ -87,6 +85,8 @@ type Config struct {
 	Quota, SpaceQuota int64
 	// Refused are the people whose spaces get no room on a community peer, and no readers from outside.
 	Refused []identity.PersonID
+	// Dropped are the IDs of single spaces that are treated so and never taken on, and of public documents that get no readers from outside.
+	Dropped map[[32]byte]bool
 	// Free, if set, returns the room on the store's disk. A community peer keeps some of it for erasures and records.
 	Free func() (bytes int64, known bool)
 	// Overhead, if set, replaces maxOverheadBytes. It is for tests.
@@ -107,9 +107,9 @@ type Config struct {
 	// AnswerPublic serves public documents to outsiders. Without it they all look absent.
 	AnswerPublic PublicAnswerer
 	// Observe gets every event in order, outside the lock. It may call the node.
-	Observe func(Event)
+	Observe func(observe.Event)
 	// Audit, if set, is called under the lock for every change of state.
-	Audit func(Audit)
+	Audit func(observe.Audit)
 	// ReceiptTook, if set, is told how long each prompt receipt waited for the disk, and UplinkWaited how long each live item
 	// waited to leave. Both are called under the lock.
 	ReceiptTook, UplinkWaited func(time.Duration)
@@ -146,7 +146,8 @@ type Node struct {
 
 	spaces map[authority.SpaceID]*space
 	order  []*space // as first seen
-	bytes  int64    // of items and records
+	// history is what the spaces' histories share.
+	history history.Node
 	// ticks has the spaces that have something to do.
 	ticks agenda.Agenda[*space]
 	// stirred are those to inspect.
@@ -156,6 +157,7 @@ type Node struct {
 	queuedItems uint64
 
 	links    []*Link
+	pumps    pumps
 	watch    linkWatch
 	dialer   dialer
 	lending  lending
@@ -166,7 +168,6 @@ type Node struct {
 
 	disk        disk
 	proofs      *proofs.Book
-	archiver    archiver
 	events      eventQueue
 	fetches     fetches
 	stats       Stats
@@ -203,17 +204,18 @@ func Open(cfg Config) (*Node, error) {
 		spaces: map[authority.SpaceID]*space{},
 	}
 	n.Reader.node, n.Latest.node, n.Cuts.node, n.Eraser.node, n.Budget.node = n, n, n, n, n
-	n.watch.node, n.disk.node, n.archiver.node, n.fetches.node = n, n, n, n
-	n.Writes = Writes{node: n, awaited: map[*entry]*broadcast{}}
+	n.watch.node, n.disk.node, n.fetches.node, n.pumps.node = n, n, n, n
+	n.Writes = Writes{node: n, awaited: map[*history.Entry]*broadcast{}}
 	n.dialer = dialer{node: n, remotes: map[identity.DeviceID]*remote{}}
 	if n.born = n.now; cfg.Slept != nil {
 		n.slept = cfg.Slept()
 	}
+	n.initHistory()
 	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
 	n.proofs = proofs.Open(cmp.Or[bootmem.Note](cfg.Memory, bootmem.None{}), proofs.Position{Incarnation: cfg.Store.Incarnation(), Ref: uint64(cfg.Store.Recovery().Last)}, n.born)
-	if err := n.replay(); n.archiver.err != nil && n.archiver.inherited && n.archiver.file.Discard() == nil {
+	if err := n.replay(); n.history.Archiver.Err != nil && n.history.Archiver.Inherited && n.cfg.Archive.Discard() == nil {
 		return Open(cfg)
-	} else if err = errors.Join(err, n.archiver.err); err != nil {
+	} else if err = errors.Join(err, n.history.Archiver.Err); err != nil {
 		return nil, fmt.Errorf("reading the store: %w", err)
 	}
 	n.lock()
@@ -256,7 +258,13 @@ func (n *Node) lock() {
 	}
 }
 
-func (n *Node) unlock() { n.mu.Unlock() }
+// unlock releases the lock, and has whatever was queued under it sent.
+func (n *Node) unlock() {
+	owed := n.pumps.takeOwed()
+	if n.mu.Unlock(); owed {
+		n.pumps.start()
+	}
+}
 
 // woke follows a time in which the node did nothing: what is waiting in its connections proves
 // nothing about the present. After a short stall they are asked again. After a sleep they are likely dead.
@@ -297,6 +305,10 @@ func (n *Node) reached(t time.Time) bool { return !t.IsZero() && !n.now.Before(t
 func (n *Node) Tick() time.Time {
 	n.lock()
 	defer n.unlock()
+	return n.tick()
+}
+
+func (n *Node) tick() time.Time {
 	n.nextTick = time.Time{} // The timer is set at the end.
 	n.watch.tick()
 	n.uplink.Tick(n.now)
@@ -305,24 +317,18 @@ func (n *Node) Tick() time.Time {
 	n.Budget.tick()
 	n.declined.tick(n)
 	n.ticks.Run(n.now, (*space).tick)
-	next := earlier(earlier(n.watch.next(), n.disk.lazyAt), n.uplink.Next())
-	next = earlier(earlier(next, n.Budget.planAt), n.declined.checkAt)
-	next = earlier(next, n.ticks.Next())
+	next := pace.Earlier(pace.Earlier(n.watch.next(), n.disk.lazyAt), n.uplink.Next())
+	next = pace.Earlier(pace.Earlier(next, n.Budget.planAt), n.declined.checkAt)
+	next = pace.Earlier(next, n.ticks.Next())
 	n.nextTick = next.Add(1)
 	n.wakeAt(next)
 	return next
 }
 
-// earlier returns the earlier of two deadlines, of which zero is none.
-func earlier(a, b time.Time) time.Time {
-	if a.IsZero() || (!b.IsZero() && b.Before(a)) {
-		return b
-	}
-	return a
-}
-
-func (n *Node) audit(a Audit) {
+func (n *Node) audit(a observe.Audit) {
 	if n.cfg.Audit != nil {
 		n.cfg.Audit(a)
 	}
 }
+
+func (n *Node) stop() { n.closed = true }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 )
@@ -17,6 +18,27 @@ type offer struct {
 	graph    *authority.Graph
 	bytes    int
 	channels int
+}
+
+// Offer is what an operator's policy is told of a space that a peer wants this node to host.
+type Offer struct {
+	Space authority.SpaceID
+	// Signers are those of the Owners who have made the space, granted in it or chosen its list. Anyone can name the others.
+	Owners, Signers []identity.PersonID
+	// By is the peer that offers it.
+	By identity.DeviceID
+}
+
+func offerOf(g *authority.Graph, by identity.DeviceID) Offer {
+	o := Offer{Space: g.Space(), Owners: slices.Clone(g.Owners()), By: by}
+	for i := 0; i < g.Len() && len(o.Signers) < len(o.Owners); i++ {
+		if r := g.At(i); r.Kind() == authority.KindGenesis || r.Kind() == authority.KindGrant || r.Kind() == authority.KindFollow {
+			if person, _ := g.PersonOf(r.Signer()); slices.Contains(o.Owners, person) && !slices.Contains(o.Signers, person) {
+				o.Signers = append(o.Signers, person)
+			}
+		}
+	}
+	return o
 }
 
 func allRecords(g *authority.Graph) []*authority.Record {
@@ -50,14 +72,20 @@ func (a *admission) consider(records []*authority.Record) error {
 		return err
 	}
 	for _, r := range records {
+		if !slices.Contains(c.votes.marked, r.ID()) && o.graph.WouldRaise(r) > n.rules() {
+			a.dropOffer()
+			a.declined = true
+			c.wake()
+			return nil
+		}
 		if err := o.add(r, c.votes.marked); err != nil {
 			return err
 		}
 	}
 	g := o.graph
-	if !n.admits(c.spaceID, g.Owners()) {
+	if offered := offerOf(g, c.link.peer); !n.admits(offered) {
 		a.dropOffer()
-		a.declined, a.owners = true, g.Owners()
+		a.declined, a.turnedAway = true, &offered
 		a.countedOn = g.IsHost(n.self) || g.Membership(n.self) == authority.Stranger
 		n.declined.add(c)
 		c.wake()
@@ -92,9 +120,9 @@ func (o *offer) add(r *authority.Record, void []authority.RecordID) error {
 }
 
 // admits reports whether the operator's policy and quota let this node take a space on.
-func (n *Node) admits(space authority.SpaceID, owners []identity.PersonID) bool {
-	full := n.cfg.Quota > 0 && n.bytes >= n.cfg.Quota
-	return !full && (n.cfg.Admit == nil || n.cfg.Admit(owners)) || n.cfg.Hosted != nil && n.cfg.Hosted(space)
+func (n *Node) admits(o Offer) bool {
+	full := n.cfg.Quota > 0 && n.history.Bytes >= n.cfg.Quota
+	return !n.cfg.Dropped[o.Space] && (!full && (n.cfg.Admit == nil || n.cfg.Admit(o)) || n.cfg.Hosted != nil && n.cfg.Hosted(o.Space))
 }
 
 // declinedOffers are the channels on which this node has said no. The policy may change, and room may come.
@@ -117,8 +145,8 @@ func (n *Node) Declined() map[authority.SpaceID][]identity.PersonID {
 	defer n.unlock()
 	spaces := map[authority.SpaceID][]identity.PersonID{}
 	for _, c := range n.declined.channels {
-		if !c.closed && c.admission.countedOn && n.spaces[c.spaceID] == nil {
-			spaces[c.spaceID] = slices.Clone(c.admission.owners)
+		if !c.closed && c.admission.countedOn && n.spaces[c.spaceID] == nil && !n.cfg.Dropped[c.spaceID] {
+			spaces[c.spaceID] = slices.Clone(c.admission.turnedAway.Owners)
 		}
 	}
 	return spaces
@@ -131,7 +159,7 @@ func (d *declinedOffers) tick(n *Node) {
 	}
 	d.channels, d.checkAt = slices.DeleteFunc(d.channels, func(c *channel) bool { return c.closed }), time.Time{}
 	for _, c := range d.channels {
-		if d.checkAt = n.now.Add(diskRetry); n.spaces[c.spaceID] != nil || n.admits(c.spaceID, c.admission.owners) {
+		if d.checkAt = n.now.Add(diskRetry); n.spaces[c.spaceID] != nil || n.admits(*c.admission.turnedAway) {
 			c.link.port.Close()
 		}
 	}
@@ -146,7 +174,7 @@ func (a *admission) joinOffer(records []*authority.Record) error {
 	if n.offers[c.spaceID] == nil {
 		o.bytes = len(records[0].Bytes())
 		n.offered += o.bytes
-		put(&n.offers, c.spaceID, o)
+		collect.Put(&n.offers, c.spaceID, o)
 	}
 	a.offer = n.offers[c.spaceID]
 	a.offer.channels++

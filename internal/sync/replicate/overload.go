@@ -5,9 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/brake"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -37,7 +39,7 @@ func (s *space) inspectOverload(capacity float64) {
 	if s.brake.On() { // Its writers have more, and will fill the uplink again.
 		s.lateUntil = s.n.now.Add(lateAfterBrake)
 	} else if strain.Queue >= tickEvery { // It will still be behind at the next look.
-		s.lateUntil = later(s.lateUntil, s.n.now.Add(tickEvery+lateLasts))
+		s.lateUntil = pace.Later(s.lateUntil, s.n.now.Add(tickEvery+lateLasts))
 	}
 }
 
@@ -46,7 +48,7 @@ func (s *space) readersStrain() (strain brake.Strain) {
 	var queued map[identity.DeviceID]bool
 	for _, c := range s.channels {
 		if c.feed.taken.copies > 0 && c.theirs&protocol.Overloaded != 0 && c.link.well() {
-			put(&queued, c.link.peer, true)
+			collect.Put(&queued, c.link.peer, true)
 		}
 	}
 	var people map[identity.PersonID]bool
@@ -60,7 +62,7 @@ func (s *space) readersStrain() (strain brake.Strain) {
 			continue
 		}
 		if person, known := s.graph.PersonOf(c.link.peer); known {
-			put(&people, person, true)
+			collect.Put(&people, person, true)
 			if strain.Behind++; trails {
 				strain.Trailing++
 			}
@@ -114,7 +116,7 @@ func (p *pushBack) asked() bool {
 
 // mayBeHeld reports whether an item belongs in largeLane, where it can wait without holding up keys and notes.
 func (p *pushBack) mayBeHeld(o *outgoing) bool {
-	return o.entry != nil && o.entry.kind.Carried() && (p.asked() || p.hold != nil && p.hold.pace.Slow())
+	return o.entry != nil && o.entry.Kind.Carried() && (p.asked() || p.hold != nil && p.hold.pace.Slow())
 }
 
 // holds reports whether the version at the head of largeLane must wait for its host, and if so books a look.

@@ -8,21 +8,26 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/base/collect"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/observe"
 	"harborline/internal/sync/protocol"
 )
 
 // Only an edit's own device is sure to have the version that it was made from, so with [Config.Settles] that device settles it:
 //
-//  1. When a peer is in reach again, the unsaved edits of documents that others have are withheld until this device has caught up.
+//  1. When a peer is in reach again, the unsaved remarks, and edits of documents that others have, are withheld until this device has caught up.
 //  2. A version that it has built on unseen outlasts its erasure or thinning here, as grace.go says.
-//  3. If the edits are still all that is new in their document, they go. Otherwise the document is among [Writes.Unsettled].
+//  3. If the edits are still all that is new in their document, they go. Otherwise, and for remarks, the document is among [Writes.Unsettled].
+//  4. Work in a document that refers to a withheld one is withheld too, and goes after it. Alone it would be misread.
+//  5. So is an edit of a document that its device knows to have moved, from the start. See [Writes.Withhold].
 //
-// Nothing is withheld for longer than settleWithin, since saving it matters more. None of this is stored: a start finds the unsaved edits again.
+// Once the device has caught up, nothing is withheld for longer than settleWithin. None of this is stored: a start finds the unsaved edits again.
 
 const (
-	// settleWithin is how long a document's own work waits at most. It is less than mergeGrace.
+	// settleWithin is how long a document's own work waits at most for whoever settles it.
 	settleWithin = 30 * time.Second
 	// unledPatience is how long it waits while the peers in reach cannot say what the hosts have.
 	unledPatience = 2 * time.Second
@@ -30,34 +35,38 @@ const (
 
 // ownWork has a space's documents in which this device has work to settle.
 type ownWork struct {
-	// inReach is set while another member is connected.
+	// inReach is set while another member is connected, and lostAt is when it last ceased to be.
 	inReach bool
-	docs    map[*document]*unsettled
+	lostAt  time.Time
+	docs    map[*history.Document]*unsettled
+	// named has the same documents, as others refer to them.
+	named map[item.Reference]*history.Document
+	// absences has the scopes that are yet to be an [Absence], each with the seq at which that began.
+	absences map[*history.Scope]uint64
 }
 
 // unsettled is one of those documents.
 type unsettled struct {
 	since time.Time
+	// settleBy is when its wait ends at the latest. It is zero while the device is catching up.
+	settleBy time.Time
 	// withheld is set under rule 1, and owed has the items that would have been sent meanwhile.
 	withheld bool
-	owed     map[*entry]bool
+	owed     map[*history.Entry]bool
+	// awaitsAbsence is set if it may go only after its scope's [Absence] has been looked at.
+	awaitsAbsence bool
+	// writing counts the writes under rule 5 that have not ended, and round how often the wait has started.
+	writing, round int
 }
 
 // settling is what [Writes] keeps for whoever settles.
 type settling struct {
-	due  map[*document]bool
+	due  map[*history.Document]bool
 	bell await.Bell
 	// released fires when a document is settled.
 	released broadcast
-	// remade has the version that was written in the place of each that was never sent.
-	remade map[item.ID]Placed
-}
-
-// Placed is a version, and where it is.
-type Placed struct {
-	Space    authority.SpaceID
-	Resource item.ResourceID
-	Version  item.ID
+	remade   remade
+	absences []Absence
 }
 
 // Unsettled is a document in which this device has work to settle.
@@ -71,9 +80,8 @@ type Unsettled struct {
 	Erased, Seen []item.ID
 	// Thinned is set if thinned versions are.
 	Thinned bool
+	round   int
 }
-
-func (s *space) settles() bool { return s.n.cfg.Settles && !s.host }
 
 // noteReach applies rule 1 if a member has just come in reach.
 func (w *ownWork) noteReach(s *space) {
@@ -81,78 +89,119 @@ func (w *ownWork) noteReach(s *space) {
 	w.inReach = slices.ContainsFunc(s.channels, func(c *channel) bool {
 		return !c.closed && c.records.heard && c.membership == authority.Member && !c.withRelay()
 	})
-	if was || !w.inReach {
+	if was && !w.inReach {
+		w.lostAt = s.n.now
+	}
+	if was || !w.inReach || w.failsOver(s) {
 		return
 	}
 	for _, e := range s.outbox.list {
-		if e.kind != item.Version || e.saved() || e.erased || len(e.links) == 0 || e.scope.id == s.id.Public() {
+		if e.Kind != item.Version || e.Saved() || e.Erased || e.Scope.ID == s.id.Public() {
 			continue
-		} else if u := w.docs[e.doc]; u != nil && u.since.Equal(s.n.now) && u.withheld {
+		} else if w.noteAbsence(e); len(e.Links) == 0 && !e.Signer.Remarks {
+			continue
+		} else if u := w.docs[e.Doc]; u != nil && u.since.Equal(s.n.now) && u.withheld {
 			continue
 		}
-		if e.doc.past != nil || slices.ContainsFunc(e.doc.versions, (*entry).saved) {
-			w.add(e.doc).withheld = true
+		if e.Signer.Remarks || e.Doc.Past != nil || slices.ContainsFunc(e.Doc.Versions, (*history.Entry).Saved) {
+			w.add(e.Doc).withheld = true
+		}
+	}
+	for _, e := range s.outbox.list {
+		if e.Kind == item.Version && !e.Saved() && !e.Erased {
+			w.tie(e.Doc)
 		}
 	}
 }
 
-// add starts a document's wait, or starts it again.
-func (w *ownWork) add(d *document) *unsettled {
-	s := d.scope.s
-	if w.docs[d] == nil {
-		put(&w.docs, d, &unsettled{})
+// failsOver reports whether colleagues have taken the hosts' place within a moment. The device has then not been away, and they know no more than it does.
+func (w *ownWork) failsOver(s *space) bool {
+	return s.n.now.Sub(w.lostAt) < unledPatience && len(s.graph.Hosts()) > 0 && !s.fresh.Overall(s.n.now).Opening &&
+		!slices.ContainsFunc(s.channels, func(c *channel) bool { return !c.closed && c.host && c.records.heard })
+}
+
+// awaitsAnother reports whether a document refers to one that is withheld.
+func (w *ownWork) awaitsAnother(d *history.Document) bool {
+	return d.RefersTo != nil && w.withholds(w.named[*d.RefersTo])
+}
+
+func (w *ownWork) withholds(d *history.Document) bool { return w.docs[d] != nil && w.docs[d].withheld }
+
+// tie applies rule 4 to a document with unsaved work.
+func (w *ownWork) tie(d *history.Document) {
+	if !w.withholds(d) && w.awaitsAnother(d) {
+		w.add(d).withheld = true
 	}
-	w.docs[d].since = s.wakeIn(0)
+}
+
+// add starts a document's wait, or starts it again.
+func (w *ownWork) add(d *history.Document) *unsettled {
+	s := spaceOf(d.Scope.Space)
+	if w.docs[d] == nil {
+		collect.Put(&w.docs, d, &unsettled{})
+		collect.Put(&w.named, d.ID.Reference(), d)
+	}
+	w.docs[d].since, w.docs[d].settleBy = s.wakeIn(0), time.Time{}
+	w.docs[d].round++
 	w.docs[d].withheld = w.docs[d].withheld || !w.inReach // A start can find it so, before anything has been sent.
 	delete(s.n.Writes.settling.due, d)
 	return w.docs[d]
 }
 
-// withheld reports whether an item, which may be nil, must not be sent yet.
-func (e *entry) withheld() bool {
-	if e == nil || e.doc == nil || e.saved() || !e.own() || !e.scope.s.settles() || !e.scope.held || !e.signer.live {
+// isWithheld reports whether an item, which may be nil, must not be sent yet.
+func isWithheld(e *history.Entry) bool {
+	if e == nil || e.Doc == nil || e.Saved() || !e.Own() || !e.Scope.Space.Settles() || !e.Scope.Held || !e.Signer.Live {
 		return false
 	}
-	w := &e.scope.s.outbox.ownWork
-	w.noteReach(e.scope.s)
-	return w.docs[e.doc] != nil && w.docs[e.doc].withheld
+	w := &spaceOf(e.Scope.Space).outbox.ownWork
+	w.noteReach(spaceOf(e.Scope.Space))
+	w.tie(e.Doc)
+	return w.withholds(e.Doc)
 }
 
 // withhold is withheld for an item that would be sent now. It is then sent at the release.
-func (e *entry) withhold() bool {
-	if !e.withheld() {
+func withhold(e *history.Entry) bool {
+	if !isWithheld(e) {
 		return false
 	}
-	put(&e.scope.s.outbox.ownWork.docs[e.doc].owed, e, true)
+	collect.Put(&spaceOf(e.Scope.Space).outbox.ownWork.docs[e.Doc].owed, e, true)
 	return true
 }
 
 // tick applies rule 3. A change in the space's freshness brings one.
 func (w *ownWork) tick(s *space) {
-	if !s.settles() && len(w.docs) == 0 {
+	if !s.Settles() && len(w.docs) == 0 {
 		return
 	}
 	w.noteReach(s)
 	settling, state := &s.n.Writes.settling, s.standing.told.state
+	compared := w.endAbsences(s)
 	for d, u := range w.docs {
+		catchesUp := u.withheld && state.InProgress() && !settling.due[d]
+		if catchesUp || u.writing > 0 || w.awaitsAnother(d) {
+			u.settleBy = time.Time{}
+		} else if u.settleBy.IsZero() {
+			u.settleBy = s.n.now.Add(settleWithin)
+		}
 		switch {
-		case !d.scope.held || s.due(u.since.Add(settleWithin)):
+		case !d.Scope.Held || s.due(u.settleBy):
 			w.release(d)
-		case settling.due[d] || d.awaitsSpared():
-		case u.withheld && (state.InProgress() || state < freshness.Trailing && !s.due(u.since.Add(unledPatience))):
-		case d.hasOnlyOwnNews():
+		case u.settleBy.IsZero() || settling.due[d] || d.AwaitsSpared():
+		case u.withheld && state < freshness.Trailing && !s.due(u.since.Add(unledPatience)):
+		case u.awaitsAbsence && state >= freshness.Trailing && w.isAbsent(d.Scope):
+		case hasOnlyOwnNews(d) && (!u.awaitsAbsence || !slices.Contains(compared, d.Scope)):
 			w.release(d)
 		default:
-			put(&settling.due, d, true)
+			collect.Put(&settling.due, d, true)
 			settling.ringer().Ring()
 		}
 	}
 }
 
 // putsOffErasure reports whether a scope has a document under rule 2. Its copy is then not current, so that nothing passes on what the document shows.
-func (w *ownWork) putsOffErasure(sc *scope) bool {
+func (w *ownWork) putsOffErasure(sc *history.Scope) bool {
 	for d := range w.docs {
-		if d.scope == sc && d.keepsErased() {
+		if d.Scope == sc && d.KeepsErased() {
 			return true
 		}
 	}
@@ -160,32 +209,37 @@ func (w *ownWork) putsOffErasure(sc *scope) bool {
 }
 
 // hasOnlyOwnNews reports whether nothing is known to have happened to a document beside this device's work.
-func (d *document) hasOnlyOwnNews() bool {
-	if p := d.scope.s.previews.of(d.scope); p != nil {
-		if _, ahead := p.describe(d.id); ahead {
+func hasOnlyOwnNews(d *history.Document) bool {
+	if p := spaceOf(d.Scope.Space).previews.of(d.Scope); p != nil {
+		if _, ahead := p.describe(d.ID); ahead {
 			return false
 		}
 	}
-	return len(d.heads) == 1 && d.heads[0].own() && !d.keepsErased()
+	return len(d.Heads) == 1 && d.Heads[0].Own() && !d.Heads[0].Signer.Remarks && !d.KeepsErased()
 }
 
 // release ends a document's wait.
-func (w *ownWork) release(d *document) {
-	s, u := d.scope.s, w.docs[d]
+func (w *ownWork) release(d *history.Document) {
+	s, u := spaceOf(d.Scope.Space), w.docs[d]
 	delete(w.docs, d)
+	if delete(w.named, d.ID.Reference()); len(w.docs) > 0 {
+		s.wakeIn(0) // One of those may have waited for it.
+	}
 	delete(s.n.Writes.settling.due, d)
 	s.n.Writes.settling.released.fire()
-	d.endGrace()
-	owed := slices.DeleteFunc(slices.SortedFunc(maps.Keys(u.owed), bySeq), isErased)
+	if d.EndGrace(); u.awaitsAbsence && d.Scope.Held { // Newcomers may now get its key.
+		d.AnnounceChange()
+	}
+	owed := slices.DeleteFunc(slices.SortedFunc(maps.Keys(u.owed), history.BySeq), history.IsErased)
 	if len(owed) == 0 {
 		return
 	}
 	for _, c := range s.channels {
-		if c.mode == protocol.Full && c.shares(d.scope.main) {
+		if c.mode == protocol.Full && c.shares(d.Scope.Main) {
 			c.delivery().sendBacklog(owed)
 		}
 	}
-	s.outbox.retry.start(s, confirmAfter)
+	s.outbox.retry.Start(s.wakeIn(confirmAfter))
 }
 
 func (x *settling) ringer() await.Bell {
@@ -207,11 +261,11 @@ func (ws *Writes) Unsettled() (list []Unsettled) {
 	ws.node.lock()
 	defer ws.node.unlock()
 	for d := range ws.settling.due {
-		s := d.scope.s
-		u := Unsettled{Space: s.id, Scope: d.scope.id, Resource: d.id, Since: s.outbox.ownWork.docs[d].since}
-		for _, o := range d.orders {
-			if u.Thinned = u.Thinned || o.inGrace() && o.Extent == item.Thinned; o.keepsErased() {
-				u.Erased, u.Seen = append(u.Erased, targetIDs(o.Targets)...), append(u.Seen, o.Spared...)
+		s := spaceOf(d.Scope.Space)
+		u := Unsettled{Space: s.id, Scope: d.Scope.ID, Resource: d.ID, Since: s.outbox.ownWork.docs[d].since, round: s.outbox.ownWork.docs[d].round}
+		for _, o := range d.Orders {
+			if u.Thinned = u.Thinned || o.InGrace() && o.Extent == item.Thinned; o.KeepsErased() {
+				u.Erased, u.Seen = append(u.Erased, history.TargetIDs(o.Targets)...), append(u.Seen, o.Spared...)
 			}
 		}
 		list = append(list, u)
@@ -228,7 +282,7 @@ func (ws *Writes) IsUnsettled(space authority.SpaceID, resource item.ResourceID)
 
 func (ws *Writes) isUnsettled(space authority.SpaceID, resource item.ResourceID) bool {
 	s := ws.node.spaces[space]
-	return s != nil && s.outbox.ownWork.docs[s.documents[resource]] != nil
+	return s != nil && s.outbox.ownWork.docs[s.Documents[resource]] != nil
 }
 
 // AwaitSettled waits until it is not.
@@ -242,11 +296,45 @@ func (ws *Writes) AwaitSettled(ctx context.Context, space authority.SpaceID, res
 }
 
 // Settled sends what is left of a document's withheld items, and lets its erased and thinned versions go.
-func (ws *Writes) Settled(space authority.SpaceID, resource item.ResourceID) {
+// It does nothing if the document has got more to settle since it was listed.
+func (ws *Writes) Settled(u Unsettled) {
 	ws.node.lock()
 	defer ws.node.unlock()
-	if s := ws.node.spaces[space]; s != nil && ws.settling.due[s.documents[resource]] {
-		s.outbox.ownWork.release(s.documents[resource])
+	s := ws.node.spaces[u.Space]
+	if s == nil {
+		return
+	}
+	if d := s.Documents[u.Resource]; ws.settling.due[d] && s.outbox.ownWork.docs[d].round == u.round {
+		s.outbox.ownWork.release(d)
+	}
+}
+
+// Withhold keeps what this device is about to write in a document from being sent. After written has been called, the document is among [Writes.Unsettled].
+func (ws *Writes) Withhold(space authority.SpaceID, resource item.ResourceID) (written func()) {
+	ws.node.lock()
+	defer ws.node.unlock()
+	s := ws.node.spaces[space]
+	if s == nil || !s.Settles() || s.Documents[resource] == nil {
+		return func() {}
+	}
+	u := s.outbox.ownWork.add(s.Documents[resource])
+	u.withheld = true
+	u.writing++
+	return func() {
+		ws.node.lock()
+		defer ws.node.unlock()
+		u.writing--
+		s.wakeIn(0)
+	}
+}
+
+// Recall tells the node what the nonce of an unsaved item says, which a start does not read. It is owed with each [WarningOwed].
+func (ws *Writes) Recall(it *item.Item) {
+	ws.node.lock()
+	defer ws.node.unlock()
+	if s := ws.node.spaces[it.Space]; s != nil && s.Documents[it.Resource] != nil {
+		s.Documents[it.Resource].RefersTo = it.RefersTo()
+		s.outbox.ownWork.tie(s.Documents[it.Resource])
 	}
 }
 
@@ -255,27 +343,27 @@ func (ws *Writes) Withheld(space authority.SpaceID, version item.ID) bool {
 	ws.node.lock()
 	defer ws.node.unlock()
 	s := ws.node.spaces[space]
-	return s != nil && s.item(version).withheld()
+	return s != nil && isWithheld(s.Item(version))
 }
 
-// Remake has whoever waits for some versions, which will never be sent, wait for another instead.
-func (ws *Writes) Remake(versions []item.ID, as Placed) {
+// Forget destroys some withheld remarks. It takes no erasure, which a commenter may not sign, since nobody else has them.
+func (ws *Writes) Forget(space authority.SpaceID, remarks []item.ID) {
 	ws.node.lock()
 	defer ws.node.unlock()
-	for _, id := range versions {
-		put(&ws.settling.remade, id, as)
+	s := ws.node.spaces[space]
+	if s == nil {
+		return
 	}
-}
-
-// Remade returns the version that stands for one: itself, unless [Writes.Remake] has named another since the start.
-func (ws *Writes) Remade(version Placed) Placed {
-	ws.node.lock()
-	defer ws.node.unlock()
-	for {
-		next, found := ws.settling.remade[version.Version]
-		if !found {
-			return version
+	unwanted, margins := map[*history.Entry]bool{}, map[*history.Document]bool{}
+	for _, e := range s.Entries(remarks) {
+		if e.Signer.Remarks && isWithheld(e) {
+			unwanted[e], margins[e.Doc] = true, true
 		}
-		version = next
+	}
+	for d := range margins {
+		isUnwanted := func(e *history.Entry) bool { return unwanted[e] }
+		d.Scope.RemoveIf([]*history.Document{d}, isUnwanted)
+		s.n.disk.remove(d.Scope.Release(observe.AuditForgotten, isUnwanted))
+		d.Announce(observe.ItemsErased, nil)
 	}
 }

@@ -2,24 +2,23 @@ package replicate
 
 import (
 	"slices"
-	"time"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
+	"harborline/internal/sync/parking"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/wants"
 )
 
-// parking holds verified items that came before one that they need, which happens
-// when the two take different ways. They are in memory only, and nobody can see them.
-type parking struct {
+type parkedItem = parking.Item[*channel]
+
+// parker asks for what a space's parked items lack, and takes them in or gives them up.
+type parker struct {
 	space *space
-	list  []*parkedItem
-	byID  map[item.ID]*parkedItem
-	// waitingFor finds them by the first thing that they lack.
-	waitingFor map[item.ID][]*parkedItem
-	// freed lack that no longer.
-	freed []*parkedItem
+	lot   parking.Lot[*channel]
 	// stuck are documents with a version that waited in vain.
 	stuck map[item.ResourceID]item.ID
 	// givenUp has, by the item that it lacked, each such version that a host sent.
@@ -31,194 +30,163 @@ type parking struct {
 type droppedItem struct {
 	id       item.ID
 	resource item.ResourceID
-	scope    *scope
+	scope    *history.Scope
 }
 
-type parkedItem struct {
-	message *protocol.Item
-	from    *channel
-	missing []item.ID
-	until   time.Time
-	gone    bool
-	// listed is set while what it needs is left to a comparison. To ask would bring that twice.
-	listed bool
-	// live is set if a hint or another copy has shown it to be a new write.
-	live bool
-	// long is set once what it needs has been asked for, and has not come.
-	long bool
-}
-
-func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
+func (p *parker) add(c *channel, m *protocol.Item, missing []item.ID) {
 	s := c.space
-	if c.link.parkedBytes+sizeOf(m) > maxParkedBytes || p.byID[m.Item.ID] != nil {
-		sc := s.byScope[m.Item.Scope]
-		switch old := p.byID[m.Item.ID]; {
+	if c.link.parkedBytes+sizeOf(m) > maxParkedBytes || p.lot.Find(m.Item.ID) != nil {
+		sc := s.ByScope[m.Item.Scope]
+		switch old := p.lot.Find(m.Item.ID); {
 		case old == nil:
-			c.compare.book(sc.main, retryEvery)
-			c.compare.book(sc.sealed, retryEvery)
+			c.compare.book(sc.Main, pace.RetryEvery)
+			c.compare.book(sc.Sealed, pace.RetryEvery)
 			p.dropped(c, sc)
-		case old.from.closed:
+		case old.From.closed:
 			p.release(old)
 			p.add(c, m, missing)
-		case old.message.Flags&^m.Flags&protocol.Bare != 0: // Its sender takes the blobs for delivered.
+		case old.Message.Flags&^m.Flags&protocol.Bare != 0: // Its sender takes the blobs for delivered.
 			p.release(old)
-			if p.add(c, m, missing); p.byID[m.Item.ID] != nil {
-				p.byID[m.Item.ID].live = old.live || old.message.Flags&protocol.Live != 0
+			if p.add(c, m, missing); p.lot.Find(m.Item.ID) != nil {
+				p.lot.Find(m.Item.ID).Live = old.Live || old.Message.Flags&protocol.Live != 0
 			}
 		case m.Flags&protocol.Live != 0:
-			old.live = true
+			old.Live = true
 		}
 		return
 	}
-	pi := &parkedItem{message: m, from: c, missing: missing, until: s.n.now.Add(parkFor)}
+	pi := &parkedItem{Message: m, From: c, Missing: missing, Until: s.n.now.Add(parkFor)}
 	s.wakeIn(freshness.LagAfter)
 	c.link.parkedBytes += sizeOf(m)
-	p.list = append(p.list, pi)
-	put(&p.byID, m.Item.ID, pi)
+	p.lot.Add(pi)
 	p.setOverdue(p.overdue || p.isOverdue(pi))
-	put(&p.waitingFor, missing[0], append(p.waitingFor[missing[0]], pi))
-	pi.live = s.asking.table.Parked(m.Item.ID)
-	if pi.listed = len(p.byID) > fewParked && c.feed.supplier().compare.listing(); !pi.listed {
+	pi.Live = s.asking.table.Parked(m.Item.ID)
+	if pi.Listed = p.lot.Len() > fewParked && c.feed.supplier().compare.listing(); !pi.Listed {
 		p.ask(pi)
 	}
 }
 
-func (p *parking) ask(pi *parkedItem) {
-	for _, id := range pi.missing {
-		if p.byID[id] == nil {
-			p.space.asking.need(id, pi.from, pi.until)
+func (p *parker) ask(pi *parkedItem) {
+	for _, id := range pi.Missing {
+		if p.lot.Find(id) == nil {
+			p.space.asking.need(id, pi.From, pi.Until)
 		}
 	}
 }
 
-func (p *parking) arrived(id item.ID) {
-	if list := p.waitingFor[id]; list != nil {
-		p.freed = append(p.freed, list...)
-		delete(p.waitingFor, id)
-	}
+func (p *parker) arrived(id item.ID) {
+	p.lot.Arrived(id)
 	if dropped, ok := p.givenUp[id]; ok { // What it needed was only slow.
 		delete(p.givenUp, id)
 		delete(p.stuck, dropped.resource)
-		if p.byID[dropped.id] == nil && p.space.item(dropped.id) == nil {
+		if p.lot.Find(dropped.id) == nil && p.space.Item(dropped.id) == nil {
 			p.compareWithHosts(dropped.scope)
 		}
 	}
 }
 
 // waitsLongFor reports whether the lack of an item has kept another waiting for longer than an answer should take.
-func (p *parking) waitsLongFor(id item.ID) bool {
+func (p *parker) waitsLongFor(id item.ID) bool {
 	_, inVain := p.givenUp[id]
-	return inVain || slices.ContainsFunc(p.waitingFor[id], func(pi *parkedItem) bool { return pi.long })
+	return inVain || p.lot.WaitsLongFor(id)
 }
 
 // isStuck reports whether a document has a version that waited in vain, and has not come since.
-func (p *parking) isStuck(resource item.ResourceID) bool {
+func (p *parker) isStuck(resource item.ResourceID) bool {
 	id, stuck := p.stuck[resource]
-	return stuck && p.space.item(id) == nil
+	return stuck && p.space.Item(id) == nil
 }
 
-// release takes an item out of the parking.
-func (p *parking) release(pi *parkedItem) {
-	lacked := pi.missing[0]
-	pi.gone = true
-	pi.from.link.parkedBytes -= sizeOf(pi.message)
-	delete(p.byID, pi.message.Item.ID)
-	if list := remove(p.waitingFor[lacked], pi); len(list) > 0 {
-		p.waitingFor[lacked] = list
-	} else {
-		delete(p.waitingFor, lacked)
-	}
+// release takes an item out of the lot, and gives its sender the room back.
+func (p *parker) release(pi *parkedItem) {
+	pi.From.link.parkedBytes -= sizeOf(pi.Message)
+	p.lot.Release(pi)
 }
 
 // forget follows an item that has left the parking for good.
-func (p *parking) forget(pi *parkedItem) {
-	p.space.asking.remove(pi.message.Item.ID, p.space.byScope[pi.message.Item.Scope], pi.from)
+func (p *parker) forget(pi *parkedItem) {
+	p.space.asking.remove(pi.Message.Item.ID, p.space.ByScope[pi.Message.Item.Scope], pi.From)
 }
 
 // retry tries again the items whose wait is over.
-func (p *parking) retry() {
-	for len(p.freed) > 0 {
-		pi := p.freed[0]
-		p.freed = p.freed[1:]
-		if pi.gone {
-			continue
-		}
+func (p *parker) retry() {
+	for pi := p.lot.NextFreed(); pi != nil; pi = p.lot.NextFreed() {
 		p.release(pi)
-		if err := pi.from.intake.take(pi.message); err != nil {
-			pi.from.link.port.Close()
+		if err := pi.From.intake.take(pi.Message); err != nil {
+			pi.From.link.port.Close()
 		}
-		if again := p.byID[pi.message.Item.ID]; again != nil {
-			again.live = again.live || pi.live
+		if again := p.lot.Find(pi.Message.Item.ID); again != nil {
+			again.Live = again.Live || pi.Live
 			continue
 		}
 		p.forget(pi)
-		e := p.space.item(pi.message.Item.ID)
+		e := p.space.Item(pi.Message.Item.ID)
 		if e == nil {
 			continue
 		}
 		p.space.asking.gains.note(e, nil) // Even its sender may have found it lacking meanwhile.
-		if pi.live && pi.message.Flags&protocol.Live == 0 && pi.message.Flags != fedRepair {
-			p.space.blobs.hurry([]*entry{e}, wants.Live)
-			e.announceLacking(true)
+		if pi.Live && pi.Message.Flags&protocol.Live == 0 && pi.Message.Flags != fedRepair {
+			p.space.backfill.hurry([]*history.Entry{e}, wants.Live)
+			e.AnnounceLacking(true)
 		}
 	}
-	if p.freed = nil; len(p.byID) == 0 {
+	if p.lot.Len() == 0 {
 		p.setOverdue(false)
 	}
 }
 
-func (p *parking) tick() {
+func (p *parker) tick() {
 	s := p.space
-	if len(p.list) == 0 {
+	if len(p.lot.All()) == 0 {
 		return
 	}
 	p.retry()
-	for _, pi := range p.list {
-		it := pi.message.Item
+	for _, pi := range p.lot.All() {
+		it := pi.Message.Item
 		switch {
-		case pi.gone:
-		case pi.listed:
-			pi.until = later(pi.until, s.n.now.Add(parkFor/2))
-			if s.wakeIn(retryEvery); !pi.from.feed.supplier().compare.listing() {
-				pi.listed = false
+		case pi.Gone():
+		case pi.Listed:
+			pi.Until = pace.Later(pi.Until, s.n.now.Add(parkFor/2))
+			if s.wakeIn(pace.RetryEvery); !pi.From.feed.supplier().compare.listing() {
+				pi.Listed = false
 				p.ask(pi)
 			}
-		case s.room.short() && s.due(pi.until): // What it needs was turned away, and all is compared again once there is room.
+		case s.room.short() && s.due(pi.Until): // What it needs was turned away, and all is compared again once there is room.
 			p.release(pi)
 			p.forget(pi)
-		case s.due(pi.until):
+		case s.due(pi.Until):
 			p.release(pi)
 			p.forget(pi)
 			wait := compareEvery
-			if pi.from.host && len(p.givenUp) < maxExpected {
-				put(&p.givenUp, pi.missing[0], droppedItem{it.ID, it.Resource, s.byScope[it.Scope]})
+			if pi.From.host && len(p.givenUp) < maxExpected {
+				collect.Put(&p.givenUp, pi.Missing[0], droppedItem{it.ID, it.Resource, s.ByScope[it.Scope]})
 			}
 			if before := p.isStuck(it.Resource); it.Kind.OfDocument() && len(p.stuck) < maxExpected {
-				if put(&p.stuck, it.Resource, it.ID); !before {
-					wait = retryEvery // What it needs may only be slow, and not missing everywhere.
-					p.dropped(pi.from, s.byScope[it.Scope])
+				if collect.Put(&p.stuck, it.Resource, it.ID); !before {
+					wait = pace.RetryEvery // What it needs may only be slow, and not missing everywhere.
+					p.dropped(pi.From, s.ByScope[it.Scope])
 				}
 			}
-			pi.from.compare.book(s.byScope[it.Scope].main, wait)
+			pi.From.compare.book(s.ByScope[it.Scope].Main, wait)
 		default:
-			s.wakeIn(retryEvery) // It may become overdue.
-			if x := &s.byScope[it.Scope].erasures; !pi.long && pi.until.Sub(s.n.now) <= parkFor-retryEvery {
-				if pi.long = true; len(x.open) > 0 { // One of them may say where it belongs.
-					x.retry.start(s, 0)
+			s.wakeIn(pace.RetryEvery) // It may become overdue.
+			if x := &s.ByScope[it.Scope].Erasures; !pi.Long && pi.Until.Sub(s.n.now) <= parkFor-pace.RetryEvery {
+				if pi.Long = true; len(x.Open) > 0 { // One of them may say where it belongs.
+					x.Retry.Start(s.wakeIn(0))
 				}
 			}
 		}
 	}
-	p.list = slices.DeleteFunc(p.list, func(pi *parkedItem) bool { return pi.gone })
-	p.setOverdue(slices.ContainsFunc(p.list, p.isOverdue))
+	p.lot.Tidy()
+	p.setOverdue(slices.ContainsFunc(p.lot.All(), p.isOverdue))
 }
 
 // isOverdue reports whether a majority of the hosts may have had a waiting item for some time. Only a live write is known to be new.
-func (p *parking) isOverdue(pi *parkedItem) bool {
-	return pi.from.host && !p.isStuck(pi.message.Item.Resource) && (pi.message.Flags&protocol.Live == 0 || pi.until.Sub(p.space.n.now) <= parkFor-freshness.LagAfter)
+func (p *parker) isOverdue(pi *parkedItem) bool {
+	return pi.From.host && !p.isStuck(pi.Message.Item.Resource) && (pi.Message.Flags&protocol.Live == 0 || pi.Until.Sub(p.space.n.now) <= parkFor-freshness.LagAfter)
 }
 
-func (p *parking) setOverdue(overdue bool) {
+func (p *parker) setOverdue(overdue bool) {
 	if p.overdue != overdue {
 		p.overdue = overdue
 		p.space.restep()
@@ -226,16 +194,18 @@ func (p *parking) setOverdue(overdue bool) {
 }
 
 // dropped follows the loss of an item that a host sent. This node is then in step with none of the hosts, whatever it has compared.
-func (p *parking) dropped(from *channel, sc *scope) {
+func (p *parker) dropped(from *channel, sc *history.Scope) {
 	if from.host {
 		p.compareWithHosts(sc)
 	}
 }
 
-func (p *parking) compareWithHosts(sc *scope) {
+func (p *parker) compareWithHosts(sc *history.Scope) {
 	for _, c := range p.space.channels {
-		if c.host && c.mode == protocol.Full && c.shares(sc.main) {
-			c.compare.setAside(sc.main)
+		if c.host && c.mode == protocol.Full && c.shares(sc.Main) {
+			c.compare.setAside(sc.Main)
 		}
 	}
 }
+
+func (p *parker) has(id item.ID) bool { return p.lot.Find(id) != nil }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -24,7 +25,7 @@ func (n *Node) Part() {
 func (n *Node) AwaitExcused(ctx context.Context) {
 	owes := func(c *channel) bool {
 		if sg := &c.space.standing; sg.told.toDevices&protocol.Bequeathing != 0 {
-			sg.stepAt = earlier(sg.stepAt, c.space.wakeIn(reportEvery))
+			sg.stepAt = pace.Earlier(sg.stepAt, c.space.wakeIn(pace.ReportEvery))
 			return !c.lease.bequeathed && !c.host && c.link.well() && c.space.graph.IsOwner(c.link.peer)
 		}
 		return c.space.standing.told.toHosts&protocol.Parting != 0 && c.host && c.link.well() && c.theirs&(protocol.Witness|protocol.Excusing) == protocol.Witness
@@ -47,7 +48,7 @@ func (sg *standing) provesNewHosts() bool {
 	unproven := func(c *channel) bool {
 		return c.host && c.link.well() && c.theirs&(protocol.Witness|protocol.Declined) == 0
 	}
-	sg.stepAt = earlier(sg.stepAt, s.wakeIn(reportEvery))
+	sg.stepAt = pace.Earlier(sg.stepAt, s.wakeIn(pace.ReportEvery))
 	return s.routes.hopeful || s.n.reached(s.routes.at) || slices.ContainsFunc(s.channels, unproven)
 }
 

@@ -4,8 +4,13 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/store"
 )
 
@@ -15,7 +20,7 @@ import (
 type pendingRecords struct {
 	space *space
 	list  []*pending
-	retry backoff
+	retry pace.Backoff
 	// lastOwn is the latest record of this device's to have been confirmed, for a caller that asks a moment late.
 	lastOwn *pending
 	// unmarked are confirmed records that the store still has as pending.
@@ -131,7 +136,7 @@ func (ps *pendingRecords) track(id authority.RecordID, change freshness.Change) 
 // trackLosses makes new cuts pending if they cost this node a scope, or take the place of the cut that removed it.
 func (ps *pendingRecords) trackLosses(added []*authority.Record) {
 	s := ps.space
-	lost := slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.held && !s.holds(s.n.self, sc) })
+	lost := slices.ContainsFunc(s.Scopes, func(sc *history.Scope) bool { return sc.Held && !s.holds(s.n.self, sc) })
 	removal := s.graph.Removal(s.n.self)
 	for _, r := range added {
 		if r.IsCut() && !s.graph.IsVoid(r.ID()) && (lost || slices.Contains(removal, r.ID())) {
@@ -143,15 +148,7 @@ func (ps *pendingRecords) trackLosses(added []*authority.Record) {
 // cameWithFirstCopy reports whether a record is trusted, though this device did not make it.
 func (ps *pendingRecords) cameWithFirstCopy(p *pending) bool {
 	g := ps.space.graph
-	return p.trusted && makerOf(g, g.Record(p.id)) != ps.space.n.self
-}
-
-// makerOf returns a record's signer, or for a device record that of the grant which it rests on.
-func makerOf(g *authority.Graph, r *authority.Record) identity.DeviceID {
-	if grant := g.Record(r.Target()); r.Kind() == authority.KindDevice && grant != nil {
-		return grant.Signer()
-	}
-	return r.Signer()
+	return p.trusted && g.Maker(g.Record(p.id)) != ps.space.n.self
 }
 
 // heldUp reports whether a record must stay pending, whoever has it.
@@ -242,18 +239,18 @@ func (ps *pendingRecords) votersGiven(changes []*pending, subject *pending) fres
 // recheck follows a change that may let a pending record be confirmed.
 func (ps *pendingRecords) recheck() {
 	if len(ps.list) > 0 {
-		ps.retry.start(ps.space, 0)
+		ps.retry.Start(ps.space.wakeIn(0))
 	}
 }
 
 func (ps *pendingRecords) tick() {
 	s := ps.space
 	if len(ps.list) == 0 {
-		ps.retry = backoff{}
+		ps.retry = pace.Backoff{}
 		return
 	}
-	if s.due(ps.retry.at) {
-		ps.retry.again(s)
+	if s.due(ps.retry.At) {
+		ps.retry.Again(s.wakeIn)
 		ps.list = slices.DeleteFunc(ps.list, func(p *pending) bool {
 			return p.relayed && !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.checks.awaits(p.id) })
 		})
@@ -285,7 +282,7 @@ func (ps *pendingRecords) countVotes() {
 	for i := 0; i < len(ps.list); i++ {
 		if p := ps.list[i]; ps.hasVotes(p, ps.votersGiven(changes, p)) && !ps.heldUp(p) && !ps.space.late.bars(p.id) {
 			ps.confirm(p)
-			changes = remove(changes, p)
+			changes = collect.Remove(changes, p)
 			i--
 		}
 	}
@@ -311,10 +308,20 @@ func (ps *pendingRecords) takeRosters() {
 	g := s.graph
 	unseated := slices.DeleteFunc(g.Removal(s.n.self), func(id authority.RecordID) bool { return !g.RosterInForce(id) })
 	for _, p := range slices.Clone(ps.list) {
-		if !p.followedByAll() && (g.Covers(unseated, p.id) || g.MetByRoster(p.id)) && len(ps.voters().Changing) == 0 {
+		if !p.followedByAll() && (g.Covers(unseated, p.id) || g.MetByRoster(p.id)) && len(ps.voters().Changing) == 0 && ps.outlivesItsMaker(p) {
 			ps.confirm(p)
 		}
 	}
+}
+
+// outlivesItsMaker reports whether this node knows of a disk that has a record, and stays in the space. A roster
+// shows none, since a host whose disk is full may sign it. So a host that has resigned asks those that follow it.
+func (ps *pendingRecords) outlivesItsMaker(p *pending) bool {
+	s := ps.space
+	if s.host {
+		return ps.recordsDurable()
+	}
+	return s.membership != authority.Former || s.graph.Record(p.id).Signer() != s.n.self || len(s.graph.Hosts()) == 0
 }
 
 func (ps *pendingRecords) confirmChanges() {
@@ -376,13 +383,13 @@ func (ps *pendingRecords) confirm(p *pending) {
 	if len(p.change.Added) > 0 {
 		s.fresh.Outgrow(ps.votersOn(p))
 	}
-	ps.list = remove(ps.list, p)
+	ps.list = collect.Remove(ps.list, p)
 	if s.graph.Record(p.id).Signer() == s.n.self {
-		ps.lastOwn, s.recounts.confirmed = p, true
+		ps.lastOwn, s.Recounts.Confirmed = p, true
 	}
 	if !p.relayed {
 		ps.markConfirmed(p)
-		s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
+		s.n.emit(observe.Event{Kind: observe.FreshnessChanged, Space: s.id})
 	}
 	for _, c := range s.channels {
 		c.checks.confirm(c, p.id)
@@ -403,14 +410,14 @@ func (ps *pendingRecords) markConfirmed(p *pending) {
 	if s := ps.space; len(p.change.Added) > 0 && s.fresh.Outgrown() {
 		ps.unmarked = append(ps.unmarked, p.id)
 	} else {
-		s.n.disk.remember(stateMark(tagConfirmed, s.id, []authority.RecordID{p.id}))
+		s.n.disk.remember(layout.StateMark(layout.TagConfirmed, s.id, []authority.RecordID{p.id}))
 	}
 }
 
 // markNewHosts follows a step of the space's freshness, and stores what markConfirmed held back.
 func (ps *pendingRecords) markNewHosts() {
 	if s := ps.space; len(ps.unmarked) > 0 && !s.fresh.Outgrown() {
-		s.n.disk.remember(stateMark(tagConfirmed, s.id, ps.unmarked))
+		s.n.disk.remember(layout.StateMark(layout.TagConfirmed, s.id, ps.unmarked))
 		ps.unmarked = nil
 	}
 }
@@ -429,10 +436,12 @@ type Confirmation struct {
 	// Unheard are devices that keep it from being confirmed. They may go on serving those whom it
 	// cuts, since they are not known to have heard that the space has hosts, or of its shorter lease.
 	Unheard []identity.DeviceID
+	// NeedsAdmin is set if they include the admins' devices, of which one has to get a retirement, since the only host could forget it.
+	NeedsAdmin bool
 }
 
-func (s *space) itemConfirmed(e *entry) bool {
-	return e.copies >= onMostHosts || len(s.graph.Hosts()) == 0
+func (s *space) itemConfirmed(e *history.Entry) bool {
+	return e.Copies >= history.OnMostHosts || len(s.graph.Hosts()) == 0
 }
 
 // inReach reports whether any peer of the space answers, or is being called for the first time.

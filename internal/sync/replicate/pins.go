@@ -11,7 +11,7 @@ func (b *Budget) Pins(space authority.SpaceID) (pinned []item.ResourceID) {
 	n.lock()
 	defer n.unlock()
 	if s := n.spaces[space]; s != nil {
-		for resource, on := range s.blobs.pinned {
+		for resource, on := range s.Blobs.Pinned {
 			if on {
 				pinned = append(pinned, resource)
 			}

@@ -6,9 +6,12 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/base/collect"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/layout"
 	"harborline/internal/sync/preview"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
@@ -28,7 +31,7 @@ type shownCopies struct {
 
 func (c *shownCopies) set(resource item.ResourceID, ref store.Ref) {
 	c.drop(resource)
-	put(&c.latest, resource, ref)
+	collect.Put(&c.latest, resource, ref)
 }
 
 func (c *shownCopies) drop(resource item.ResourceID) {
@@ -42,7 +45,7 @@ func (c *shownCopies) drop(resource item.ResourceID) {
 func (p *previewed) removeReplaced() {
 	if refs := p.copies.replaced; len(refs) > 0 {
 		slices.Sort(refs)
-		p.scope.s.n.disk.remove(removal{refs: refs, lost: !p.scope.held})
+		spaceOf(p.scope.Space).n.disk.remove(history.Removal{Refs: refs, Lost: !p.scope.Held})
 		p.copies.replaced = nil
 	}
 }
@@ -58,8 +61,8 @@ func (p *previewed) storeShown(resource item.ResourceID) bool {
 }
 
 func (p *previewed) storeCopy(resource item.ResourceID, data []byte) bool {
-	s := p.scope.s
-	mark := flat.AppendKey(flat.AppendKey(flat.AppendKey(meta(tagShown, s.id, 96), p.scope.id), p.host), resource)
+	s := spaceOf(p.scope.Space)
+	mark := flat.AppendKey(flat.AppendKey(flat.AppendKey(layout.Meta(layout.TagShown, s.id, 96), p.scope.ID), p.host), resource)
 	ref, err := s.n.disk.append(mark, data)
 	if err != nil {
 		return false
@@ -82,7 +85,7 @@ var unknownHead item.ID
 
 // showStored goes back to a document's copy, and reports whether that is ahead of the index.
 func (p *previewed) showStored(resource item.ResourceID) bool {
-	s := p.scope.s
+	s := spaceOf(p.scope.Space)
 	ref, stored := p.copies.latest[resource]
 	if !stored || p.erasedWhole(resource) {
 		p.copies.drop(resource)
@@ -91,13 +94,13 @@ func (p *previewed) showStored(resource item.ResourceID) bool {
 	data, err := s.n.cfg.Store.Read(ref)
 	if err != nil || len(data) == 0 || p.Import(data) != nil || p.lostHead(resource) {
 		_ = p.AddPage([]protocol.Previewed{{Resource: resource, Heads: []item.ID{unknownHead}}}) // It is smaller than the copy was.
-		put(&p.doubted, resource, true)
+		collect.Put(&p.doubted, resource, true)
 		return true
 	}
 	d, _ := p.Document(resource)
 	unfit := func(id item.ID) bool {
 		it := p.Item(id)
-		return it == nil && s.item(id) == nil || it != nil && (p.scope.condemns(it) || !p.supports(it))
+		return it == nil && s.Item(id) == nil || it != nil && (p.scope.Condemns(it) || !p.supports(it))
 	}
 	if p.indexed(d) || slices.ContainsFunc(d.Heads, unfit) {
 		p.copies.drop(resource)
@@ -108,10 +111,10 @@ func (p *previewed) showStored(resource item.ResourceID) bool {
 
 // noteShown reads a copy's mark at the start.
 func (ps *previews) noteShown(scope authority.ScopeID, host identity.DeviceID, resource item.ResourceID, ref store.Ref) {
-	sc := ps.space.scope(scope)
+	sc := ps.space.Scope(scope)
 	p := ps.open(sc)
-	if p.host = host; !sc.fresh.Previewed {
-		sc.fresh.Previewed = true
+	if p.host = host; !sc.Fresh.Previewed {
+		sc.Fresh.Previewed = true
 		ps.space.loader.retryWaiting() // Vouches may name versions that have yet to come.
 	}
 	p.copies.set(resource, ref)
@@ -120,11 +123,11 @@ func (ps *previews) noteShown(scope authority.ScopeID, host identity.DeviceID, r
 // resume shows those again, as previews that have lost their host.
 func (ps *previews) resume() {
 	s := ps.space
-	for _, sc := range s.scopes {
+	for _, sc := range s.Scopes {
 		p := ps.byScope[sc]
 		if p == nil {
 			continue
-		} else if s.graph == nil || !sc.held {
+		} else if s.graph == nil || !sc.Held {
 			p.end()
 			continue
 		}
@@ -137,15 +140,15 @@ func (ps *previews) resume() {
 }
 
 // removeErased comes before an order's targets are destroyed, so that no copy of them is left once it is reported done.
-func (ps *previews) removeErased(o *order) {
-	p := ps.byScope[o.entry.scope]
+func (ps *previews) removeErased(o *history.Order) {
+	p := ps.byScope[o.Entry.Scope]
 	switch {
 	case p == nil:
-	case o.doc == nil:
+	case o.Doc == nil:
 		p.removeCopies()
 	default:
-		if p.storedIsErased(o.doc.id) {
-			p.emptyCopy(o.doc.id)
+		if p.storedIsErased(o.Doc.ID) {
+			p.emptyCopy(o.Doc.ID)
 		}
 		p.removeReplaced()
 	}
@@ -157,10 +160,10 @@ func (p *previewed) storedIsErased(resource item.ResourceID) bool {
 		return false
 	}
 	var alone preview.Scope
-	data, err := p.scope.s.n.cfg.Store.Read(ref)
+	data, err := spaceOf(p.scope.Space).n.cfg.Store.Read(ref)
 	if err != nil || alone.Import(data) != nil {
 		return true
 	}
 	d, _ := alone.Document(resource)
-	return slices.ContainsFunc(d.Heads, func(id item.ID) bool { return alone.Item(id) != nil && p.scope.condemns(alone.Item(id)) })
+	return slices.ContainsFunc(d.Heads, func(id item.ID) bool { return alone.Item(id) != nil && p.scope.Condemns(alone.Item(id)) })
 }

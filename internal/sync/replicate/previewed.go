@@ -7,8 +7,11 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/observe"
 	"harborline/internal/sync/preview"
 	"harborline/internal/sync/protocol"
 )
@@ -20,7 +23,7 @@ import (
 // previews are those that a space is being given.
 type previews struct {
 	space   *space
-	byScope map[*scope]*previewed
+	byScope map[*history.Scope]*previewed
 	// changed fires when something comes that a reader or a writer may be waiting for.
 	changed broadcast
 }
@@ -28,7 +31,7 @@ type previews struct {
 // previewed is one scope's.
 type previewed struct {
 	preview.Scope
-	scope *scope
+	scope *history.Scope
 	// host gave it, on the channel from. That is nil if the preview was read from the store.
 	host   identity.DeviceID
 	from   *channel
@@ -56,8 +59,8 @@ const (
 )
 
 // of returns a scope's preview, or nil.
-func (ps *previews) of(sc *scope) *previewed {
-	if p := ps.byScope[sc]; p != nil && sc.held {
+func (ps *previews) of(sc *history.Scope) *previewed {
+	if p := ps.byScope[sc]; p != nil && sc.Held {
 		return p
 	}
 	return nil
@@ -66,7 +69,7 @@ func (ps *previews) of(sc *scope) *previewed {
 // item returns an item that is in a preview, or nil.
 func (ps *previews) item(id item.ID) *item.Item {
 	for sc, p := range ps.byScope {
-		if it := p.Item(id); it != nil && sc.held && !sc.condemns(it) {
+		if it := p.Item(id); it != nil && sc.Held && !sc.Condemns(it) {
 			return it
 		}
 	}
@@ -74,7 +77,7 @@ func (ps *previews) item(id item.ID) *item.Item {
 }
 
 // sentBy returns the preview of a scope that a channel is sending, or nil.
-func (ps *previews) sentBy(c *channel, sc *scope) *previewed {
+func (ps *previews) sentBy(c *channel, sc *history.Scope) *previewed {
 	if p := ps.of(sc); p != nil && p.from == c && p.stage != listGivenUp && p.fed() {
 		return p
 	}
@@ -83,24 +86,24 @@ func (ps *previews) sentBy(c *channel, sc *scope) *previewed {
 
 // fed reports whether its host keeps it up to date.
 func (p *previewed) fed() bool {
-	return p.from != nil && !p.from.closed && p.from.mayPreview() && p.from.shares(p.scope.main)
+	return p.from != nil && !p.from.closed && p.from.mayPreview() && p.from.shares(p.scope.Main)
 }
 
 func (c *channel) mayPreview() bool { return c.host && !c.space.host && c.mode == protocol.Full }
 
 // covers reports whether new versions in a scope come as changes to a preview, and so not as items.
-func (ps *previews) covers(sc *scope) bool { return ps.of(sc) != nil && ps.of(sc).fed() }
+func (ps *previews) covers(sc *history.Scope) bool { return ps.of(sc) != nil && ps.of(sc).fed() }
 
 func (ps *previews) onPreview(c *channel, m *protocol.Preview) {
 	set := c.compare.sharedSet(protocol.Set{Scope: m.Scope})
 	if set == nil || !c.mayPreview() || m.Scope == ps.space.id.Public() {
 		return
 	}
-	s, v := ps.space, &c.compare.sets[set.slot]
-	if m.First && (ps.of(set.scope) == nil || ps.of(set.scope).host == c.link.peer || c.theirs&protocol.Current != 0) { // A host that is behind would take texts back.
-		ps.begin(c, set.scope)
+	s, v := ps.space, &c.compare.sets[set.Slot]
+	if m.First && (ps.of(set.In) == nil || ps.of(set.In).host == c.link.peer || c.theirs&protocol.Current != 0) { // A host that is behind would take texts back.
+		ps.begin(c, set.In)
 	}
-	p := ps.sentBy(c, set.scope)
+	p := ps.sentBy(c, set.In)
 	if p == nil {
 		return
 	}
@@ -128,27 +131,27 @@ func (ps *previews) onPreview(c *channel, m *protocol.Preview) {
 	ps.changed.fire()
 }
 
-func (ps *previews) open(sc *scope) *previewed {
+func (ps *previews) open(sc *history.Scope) *previewed {
 	if ps.byScope[sc] == nil {
-		put(&ps.byScope, sc, &previewed{scope: sc})
+		collect.Put(&ps.byScope, sc, &previewed{scope: sc})
 	}
 	return ps.byScope[sc]
 }
 
-func (ps *previews) begin(c *channel, sc *scope) {
+func (ps *previews) begin(c *channel, sc *history.Scope) {
 	p := ps.open(sc)
 	p.Begin()
 	p.host, p.from, p.stage, p.askedHistory, p.askedAhead = c.link.peer, c, listComing, nil, nil
-	sc.fresh.Previewed = true
-	if v := &c.compare.sets[sc.main.slot]; v.agreement != uncompared {
+	sc.Fresh.Previewed = true
+	if v := &c.compare.sets[sc.Main.Slot]; v.agreement != uncompared {
 		v.agreement = doubted
 	}
 	ps.space.restep()
 }
 
 // restart follows a doubt about what a channel has sent. The list counts again only once the host has heard of that.
-func (ps *previews) restart(c *channel, set *itemSet) {
-	v, p := &c.compare.sets[set.slot], ps.of(set.scope)
+func (ps *previews) restart(c *channel, set *history.ItemSet) {
+	v, p := &c.compare.sets[set.Slot], ps.of(set.In)
 	begun := p != nil && p.from == c
 	if set.Envelopes || !c.host || ps.space.host || !begun && v.until.IsZero() {
 		return
@@ -162,14 +165,14 @@ func (ps *previews) restart(c *channel, set *itemSet) {
 // take keeps a verified item that has come ahead of its history.
 func (ps *previews) take(c *channel, m *protocol.Item) error {
 	s, it := ps.space, m.Item
-	p := ps.sentBy(c, s.byScope[it.Scope])
+	p := ps.sentBy(c, s.ByScope[it.Scope])
 	switch {
-	case p == nil || !it.Kind.OfDocument() || len(s.absent(slices.Clone(it.Heads))) > 0 || p.scope.condemns(it):
+	case p == nil || !it.Kind.OfDocument() || len(s.absent(slices.Clone(it.Heads))) > 0 || p.scope.Condemns(it):
 		return nil
 	case !s.entitled(it):
 		return errNotEntitled
 	}
-	p.scope.main.turn.extend(c, sizeOf(m))
+	turnOf(p.scope.Main).extend(c, sizeOf(m))
 	s.fresh.Receive(s.n.now)
 	if m.Flags&protocol.Bulk == 0 {
 		delete(p.askedAhead, it.ID)
@@ -183,7 +186,7 @@ func (ps *previews) take(c *channel, m *protocol.Item) error {
 
 // judge decides whether a document can be shown as it was just described, and tells the observer.
 func (p *previewed) judge(d protocol.Previewed) {
-	s := p.scope.s
+	s := spaceOf(p.scope.Space)
 	delete(p.doubted, d.Resource)
 	for _, id := range d.Heads {
 		delete(p.unnamed, id)
@@ -200,8 +203,8 @@ func (p *previewed) judge(d protocol.Previewed) {
 		for _, id := range d.Heads {
 			if it := p.Item(id); it == nil || it.Resource != d.Resource || !p.supports(it) {
 				p.doubt(d.Resource)
-			} else if p.scope.everReadable {
-				s.n.emit(Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource, Early: true})
+			} else if p.scope.EverReadable {
+				s.n.emit(observe.Event{Kind: observe.ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource, Early: true})
 			}
 		}
 		if p.doubtIfAhead(d.Resource); !p.doubted[d.Resource] && !p.storeShown(d.Resource) {
@@ -216,32 +219,32 @@ func (p *previewed) judge(d protocol.Previewed) {
 // Only its history tells that of a merge.
 func (p *previewed) supports(it *item.Item) bool {
 	sc := p.scope
-	if e := sc.s.entryOf(it); e != nil {
-		return e.supported
+	if e := sc.Space.EntryOf(it); e != nil {
+		return e.Supported
 	}
-	head := entry{scope: sc, signer: sc.signer(it), kind: it.Kind}
-	return it.Kind == item.Version && !it.Merged && (head.speaks() || slices.ContainsFunc(sc.erasures.vouchers[it.ID], (*entry).speaks))
+	head := history.Entry{Scope: sc, Signer: sc.Signer(it), Kind: it.Kind}
+	return it.Kind == item.Version && !it.Merged && (head.Speaks() || slices.ContainsFunc(sc.Erasures.Vouchers[it.ID], (*history.Entry).Speaks))
 }
 
 // doubtIfAhead deals with a document that has a head here of which the host may not have heard: this device's own, one from
 // another device, or a live write. Only the history tells whether the previewed heads build on that, or would hide it.
 // An own version that a host has sent back, after the store was lost, counts as a colleague's would.
 func (p *previewed) doubtIfAhead(resource item.ResourceID) {
-	held := p.scope.s.documents[resource]
+	held := p.scope.Space.Documents[resource]
 	d, named := p.Document(resource)
-	ahead := func(e *entry) bool {
-		return e.own() && (!e.returned || e.direct) || p.fed() && (e.direct || p.unnamed[e.id]) && !slices.Contains(d.Heads, e.id)
+	ahead := func(e *history.Entry) bool {
+		return e.Own() && (!e.Returned || e.Direct) || p.fed() && (e.Direct || p.unnamed[e.ID]) && !slices.Contains(d.Heads, e.ID)
 	}
-	if named && held != nil && !p.indexed(d) && slices.ContainsFunc(held.heads, ahead) {
+	if named && held != nil && !p.indexed(d) && slices.ContainsFunc(held.Heads, ahead) {
 		p.doubt(resource)
 	}
 }
 
 func (p *previewed) doubt(resource item.ResourceID) {
-	put(&p.doubted, resource, true)
-	p.scope.s.wakeIn(0)
+	collect.Put(&p.doubted, resource, true)
+	spaceOf(p.scope.Space).wakeIn(0)
 	p.askHistory(resource)
-	p.scope.s.restep()
+	spaceOf(p.scope.Space).restep()
 }
 
 func (p *previewed) askNextDoubted() {
@@ -255,17 +258,17 @@ func (p *previewed) askNextDoubted() {
 
 func (p *previewed) askHistory(resource item.ResourceID) {
 	if !p.askedHistory[resource] && len(p.askedHistory) < maxAskedHistories && p.fed() {
-		put(&p.askedHistory, resource, true)
+		collect.Put(&p.askedHistory, resource, true)
 		p.from.send(controlLane, &protocol.WantHistory{Resource: resource})
 	}
 }
 
 // indexed reports whether the index has come as far as the heads, and so can speak for the document.
 func (p *previewed) indexed(d protocol.Previewed) bool {
-	s := p.scope.s
+	s := spaceOf(p.scope.Space)
 	return !mayOmitHeads(d) && !slices.ContainsFunc(d.Heads, func(id item.ID) bool {
 		// Until the history has come the host describes each change, so a head that is in the archive is about to be replaced.
-		return s.items[id] == nil && (!d.Whole || s.item(id) == nil)
+		return s.Items[id] == nil && (!d.Whole || s.Item(id) == nil)
 	})
 }
 
@@ -290,16 +293,16 @@ func (p *previewed) showsAll() bool {
 }
 
 func (p *previewed) announce(resources []item.ResourceID) {
-	s := p.scope.s
+	s := spaceOf(p.scope.Space)
 	for _, resource := range resources {
-		s.n.emit(Event{Kind: DocumentChanged, Space: s.id, Scope: p.scope.id, Resource: resource})
+		s.n.emit(observe.Event{Kind: observe.DocumentChanged, Space: s.id, Scope: p.scope.ID, Resource: resource})
 	}
 }
 
 // giveUp forgets all that was previewed.
 func (p *previewed) giveUp() {
-	s := p.scope.s
-	if p.scope.held {
+	s := spaceOf(p.scope.Space)
+	if p.scope.Held {
 		p.announce(p.Resources())
 	}
 	p.removeCopies()
@@ -309,43 +312,43 @@ func (p *previewed) giveUp() {
 }
 
 // noteChange follows a change in a document's heads, or an erasure, that no new version brought.
-func (ps *previews) noteChange(d *document) {
-	if p := ps.byScope[d.scope]; p != nil {
+func (ps *previews) noteChange(d *history.Document) {
+	if p := ps.byScope[d.Scope]; p != nil {
 		p.erase(d)
 	}
 	for _, c := range ps.space.channels {
-		if p := c.backlog.previewOf(d.scope); p != nil {
+		if p := c.backlog.previewOf(d.Scope); p != nil {
 			p.noteChange(d)
 		}
 	}
 }
 
-func (p *previewed) erase(held *document) {
-	d, named := p.Document(held.id)
-	if !named || !p.scope.hasOrders() {
+func (p *previewed) erase(held *history.Document) {
+	d, named := p.Document(held.ID)
+	if !named || !p.scope.HasOrders() {
 		return
 	}
-	p.Erase(held.id, p.scope.condemns)
-	if d.Whole && !p.lostHead(held.id) { // The index was ahead, and has just lost heads that no host will name again.
-		d.Heads = slices.DeleteFunc(slices.Clone(d.Heads), held.erasedID)
+	p.Erase(held.ID, p.scope.Condemns)
+	if d.Whole && !p.lostHead(held.ID) { // The index was ahead, and has just lost heads that no host will name again.
+		d.Heads = slices.DeleteFunc(slices.Clone(d.Heads), held.ErasedID)
 		_ = p.AddPage([]protocol.Previewed{d}) // It only shrinks.
 	}
-	if slices.ContainsFunc(d.Heads, func(id item.ID) bool { return p.Item(id) == nil && p.scope.s.item(id) == nil }) {
-		p.doubt(held.id)
+	if slices.ContainsFunc(d.Heads, func(id item.ID) bool { return p.Item(id) == nil && p.scope.Space.Item(id) == nil }) {
+		p.doubt(held.ID)
 	}
 }
 
 // noteStored follows an item's entry into the index.
-func (ps *previews) noteStored(e *entry, live bool) {
-	p := ps.of(e.scope)
-	if p == nil || e.kind != item.Version {
+func (ps *previews) noteStored(e *history.Entry, live bool) {
+	p := ps.of(e.Scope)
+	if p == nil || e.Kind != item.Version {
 		return
 	}
-	if d, _ := p.Document(e.doc.id); live && !slices.Contains(d.Heads, e.id) {
-		put(&p.unnamed, e.id, true)
+	if d, _ := p.Document(e.Doc.ID); live && !slices.Contains(d.Heads, e.ID) {
+		collect.Put(&p.unnamed, e.ID, true)
 	}
-	if live || e.own() || e.direct {
-		p.doubtIfAhead(e.doc.id)
+	if live || e.Own() || e.Direct {
+		p.doubtIfAhead(e.Doc.ID)
 	}
 }
 
@@ -353,7 +356,7 @@ func (ps *previews) tick() {
 	if len(ps.byScope) == 0 {
 		return
 	}
-	for _, sc := range ps.space.scopes {
+	for _, sc := range ps.space.Scopes {
 		if p := ps.byScope[sc]; p != nil && p.over() {
 			p.end()
 		}
@@ -362,18 +365,18 @@ func (ps *previews) tick() {
 
 func (p *previewed) end() {
 	p.giveUp()
-	delete(p.scope.s.previews.byScope, p.scope)
-	p.scope.fresh.Previewed = false
+	delete(spaceOf(p.scope.Space).previews.byScope, p.scope)
+	p.scope.Fresh.Previewed = false
 }
 
 // over reports whether the history has come, or the preview is of no more use.
 func (p *previewed) over() bool {
-	s, slot := p.scope.s, p.scope.main.slot
+	s, slot := spaceOf(p.scope.Space), p.scope.Main.Slot
 	anyHost := func(test func(*channel) bool) bool {
-		return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.mayPreview() && c.shares(p.scope.main) && test(c) })
+		return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.mayPreview() && c.shares(p.scope.Main) && test(c) })
 	}
 	switch {
-	case !p.scope.held || s.host || s.graph.DeviceLevel(p.host, p.scope.id) < authority.Hold:
+	case !p.scope.Held || s.host || s.graph.DeviceLevel(p.host, p.scope.ID) < authority.Hold:
 		return true
 	case anyHost(func(c *channel) bool {
 		return c.compare.sets[slot].settled() && (c == p.from || c.theirs&protocol.Current != 0)
@@ -406,19 +409,19 @@ func (p *previewed) over() bool {
 // lostHead reports whether a previewed head has been erased, or lost from the disk. The version before it may be far ahead of the index, so neither is shown.
 func (p *previewed) lostHead(resource item.ResourceID) bool {
 	d, _ := p.Document(resource)
-	held := p.scope.s.documents[resource]
+	held := p.scope.Space.Documents[resource]
 	return !p.erasedWhole(resource) && slices.ContainsFunc(d.Heads, func(head item.ID) bool {
-		if held == nil || !held.erasedID(head) {
+		if held == nil || !held.ErasedID(head) {
 			return head == unknownHead
 		}
-		before, _, _ := held.lineage([]item.ID{head})
-		return !d.Whole || len(p.scope.s.entries(before)) < len(before) // A stored copy counts as whole, whatever has come.
+		before, _, _ := held.Lineage([]item.ID{head})
+		return !d.Whole || len(p.scope.Space.Entries(before)) < len(before) // A stored copy counts as whole, whatever has come.
 	})
 }
 
 func (p *previewed) erasedWhole(resource item.ResourceID) bool {
-	held := p.scope.s.documents[resource]
-	return p.scope.condemned() || held != nil && len(held.whole) > 0
+	held := p.scope.Space.Documents[resource]
+	return p.scope.Condemned() || held != nil && len(held.Whole) > 0
 }
 
 // fallBack shows a document as it was last shown, or else leaves it to the index.
@@ -428,7 +431,7 @@ func (p *previewed) fallBack(resource item.ResourceID) {
 	}
 }
 
-func (p *previewed) lapsed() bool { return p.scope.s.n.reached(p.lapsesAt) }
+func (p *previewed) lapsed() bool { return spaceOf(p.scope.Space).n.reached(p.lapsesAt) }
 
 // noteListed follows the end of a list, or of a comparison beside it. Once the other end has said where every
 // document stands, and the observer has heard, questions can be answered.
@@ -438,7 +441,7 @@ func (cs *comparisons) noteListed() {
 	reached := func(slot int) agreement {
 		if cs.sets[slot].settled() {
 			return announced
-		} else if p := s.previews.sentBy(c, s.sets[slot].scope); p != nil && p.stage == listComplete {
+		} else if p := s.previews.sentBy(c, s.Sets[slot].In); p != nil && p.stage == listComplete {
 			return listed
 		}
 		return doubted
@@ -449,7 +452,7 @@ func (cs *comparisons) noteListed() {
 		}
 	}
 	cs.unannounced++
-	s.n.emit(Event{Kind: InSync, Space: s.id, Device: c.link.peer, handled: func() {
+	s.n.emit(observe.Event{Kind: observe.InSync, Space: s.id, Device: c.link.peer, Handled: func() {
 		if cs.unannounced--; cs.unannounced > 0 {
 			return
 		}

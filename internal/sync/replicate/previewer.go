@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/base/collect"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -36,66 +39,58 @@ type previewer struct {
 	nextDocument int
 	old          oldKeys
 	// tombs are the archived thinnings that have yet to be sent.
-	tombs tombScan
+	tombs history.TombScan
 	// changed are the documents to describe again.
-	changed   []*document
-	isChanged map[*document]bool
+	changed   []*history.Document
+	isChanged map[*history.Document]bool
 	// owedSince is when the oldest change came that has yet to be queued, and queuedSince the oldest that is in the lane.
 	owedSince, queuedSince time.Time
 	// asked are the histories that go first, in turn. whole has those that have gone.
 	asked []askedHistory
-	whole map[*document]bool
+	whole map[*history.Document]bool
 }
 
 // askedHistory is a document whose items are being sent, from a seq on.
 type askedHistory struct {
-	doc  *document
+	doc  *history.Document
 	next uint64
-	scan historyScan
+	scan history.HistoryScan
 	// tombs go first, once begun is set.
-	tombs tombScan
+	tombs history.TombScan
 	begun bool
 }
 
 // worthPreviewing reports whether a device would know what exists much sooner from a preview than from the backlog.
 // Published copies are left out, since publishing and withdrawing must see them all.
 func (b *backlog) worthPreviewing(f *shortfall) bool {
-	c, sc := b.channel, f.set.scope
+	c, sc := b.channel, f.set.In
 	s := c.space
 	switch {
-	case !s.host || c.host || c.follower.behind() || c.mode != protocol.Full || sc.id == s.id.Public() || len(sc.documents) > maxPreviewed:
+	case !s.host || c.host || c.follower.behind() || c.mode != protocol.Full || sc.ID == s.id.Public() || len(sc.Documents) > maxPreviewed:
 		return false
 	case f.sorted == nil:
-		return f.set.digest.Len() > 2*len(sc.documents)
+		return f.set.Digest.Len() > 2*len(sc.Documents)
 	case b.quick(f):
 		return false
 	}
 	var all, heads int
 	old := f.oldKeysOf(c.link.peer)
 	for _, e := range f.sorted {
-		if e.doc == nil && !e.thins() && !old.has(e) {
+		if e.Doc == nil && !thins(e) && !old.has(e) {
 			continue
 		}
-		if all += e.listedSize(); e.doc != nil && slices.Contains(e.doc.heads, e) {
-			heads += e.listedSize()
+		if all += e.ListedSize(); e.Doc != nil && slices.Contains(e.Doc.Heads, e) {
+			heads += e.ListedSize()
 		}
 	}
 	return all > max(2*heads, previewAbove) || s.n.cfg.AlwaysPreview && all > 0
 }
 
-// listedSize is what an item takes in a long backlog for a device.
-func (e *entry) listedSize() int {
-	if e.worthListing() {
-		return int(e.rawSize)
-	}
-	return int(e.size)
-}
-
 // preview begins a shortfall's preview, or begins it again.
 func (b *backlog) preview(f *shortfall) {
 	if f.preview == nil && f.newFrom > 0 { // What was pushed meanwhile may have come before its history, and been dropped.
-		for _, e := range from(f.set.scope.entries, max(f.newFrom, f.next)) {
-			if e.doc != nil && e.signer.device != b.channel.link.peer {
+		for _, e := range history.From(f.set.In.Entries, max(f.newFrom, f.next)) {
+			if e.Doc != nil && e.Signer.Device != b.channel.link.peer {
 				f.addLate(e)
 			}
 		}
@@ -109,9 +104,9 @@ func (p *previewer) inherit(f *shortfall) {
 	p.stage, p.nextKey, p.old = sendingKeys, 0, f.oldKeysOf(p.channel.link.peer)
 }
 
-func (b *backlog) previewOf(sc *scope) *previewer {
+func (b *backlog) previewOf(sc *history.Scope) *previewer {
 	for _, f := range b.shortfalls {
-		if f.set == sc.main {
+		if f.set == sc.Main {
 			return f.preview
 		}
 	}
@@ -123,48 +118,48 @@ func (p *previewer) urgent() bool { return !p.complete || len(p.changed)+len(p.a
 
 // late reports whether the device has been waiting since some time for word of a change.
 func (p *previewer) late(since time.Time) bool {
-	oldest := earlier(p.owedSince, p.queuedSince)
+	oldest := pace.Earlier(p.owedSince, p.queuedSince)
 	return !oldest.IsZero() && !oldest.After(since)
 }
 
-func (p *previewer) noteChange(d *document) {
+func (p *previewer) noteChange(d *history.Document) {
 	if !p.isChanged[d] {
-		put(&p.isChanged, d, true)
-		p.changed, p.owedSince = append(p.changed, d), earlier(p.owedSince, p.channel.link.n.now)
+		collect.Put(&p.isChanged, d, true)
+		p.changed, p.owedSince = append(p.changed, d), pace.Earlier(p.owedSince, p.channel.link.n.now)
 		p.channel.wake()
 	}
 }
 
 // offer deals with a new item that the device lacks. One that builds on history which has yet to go follows that history.
-func (p *previewer) offer(e *entry, m *protocol.Item) {
+func (p *previewer) offer(e *history.Entry, m *protocol.Item) {
 	f := p.lacks
-	if e.doc == nil || p.whole[e.doc] && m.Flags&protocol.Bulk == 0 || e.seq < f.next {
+	if e.Doc == nil || p.whole[e.Doc] && m.Flags&protocol.Bulk == 0 || e.Seq < f.next {
 		p.channel.queue.push(e, m)
 		return
 	}
-	delete(p.whole, e.doc)
+	delete(p.whole, e.Doc)
 	f.addLate(e)
-	p.noteChange(e.doc)
+	p.noteChange(e.Doc)
 }
 
 // addLate adds an item that is newer than the comparison.
-func (f *shortfall) addLate(e *entry) {
+func (f *shortfall) addLate(e *history.Entry) {
 	if !f.named[e] && f.sorted != nil {
 		f.sorted = append(f.sorted, e)
 	}
-	put(&f.named, e, true)
+	collect.Put(&f.named, e, true)
 	delete(f.underWay, e)
 }
 
 // queue puts the next page in the lane, and reports whether it is the turn of history instead.
-func (p *previewer) queue() (history bool) {
+func (p *previewer) queue() (isHistory bool) {
 	if !p.begun {
 		p.begun = true
 		p.send(protocol.Preview{First: true})
 	}
 	switch {
 	case p.stage == sendingKeys:
-		p.queueKeys(func(e *entry) bool { return !e.thins() && !p.old.has(e) })
+		p.queueKeys(func(e *history.Entry) bool { return !thins(e) && !p.old.has(e) })
 	case len(p.changed) > 0 && p.complete:
 		p.queueChanges()
 		p.queueAsked() // Or a steady stream of writes would hold it up.
@@ -179,10 +174,10 @@ func (p *previewer) queue() (history bool) {
 			p.stage++
 		}
 	case p.stage == sendingThinnings:
-		p.queueKeys((*entry).thins)
-		p.tombs = scanTombs(p.lacks.set.scope.documents)
+		p.queueKeys(thins)
+		p.tombs = history.ScanTombs(p.lacks.set.In.Documents)
 	case p.stage == sendingTombs:
-		if p.queueOrders(p.tombs.next()); len(p.tombs.docs) == 0 {
+		if p.queueOrders(p.tombs.Next()); len(p.tombs.Docs) == 0 {
 			p.stage++
 		}
 	default:
@@ -191,25 +186,25 @@ func (p *previewer) queue() (history bool) {
 	return false
 }
 
-func (e *entry) thins() bool {
-	return e.kind == item.Erasure && (e.archived || e.scope.erasures.orders[e.id].Extent == item.Thinned)
+func thins(e *history.Entry) bool {
+	return e.Kind == item.Erasure && (e.Archived || e.Scope.Erasures.Orders[e.ID].Extent == item.Thinned)
 }
 
 func (p *previewer) send(m protocol.Preview) {
 	set := p.lacks.set
-	m.Scope, m.Round = set.Scope, p.channel.compare.sets[set.slot].round
+	m.Scope, m.Round = set.Scope, p.channel.compare.sets[set.Slot].round
 	p.channel.send(bulkLane, &m)
 }
 
 // queueKeys queues a page of the wanted items that belong to no document, and after the last goes on to the next stage.
-func (p *previewer) queueKeys(wanted func(*entry) bool) {
-	rest := from(p.lacks.set.scope.keysAndNotes, p.nextKey)
+func (p *previewer) queueKeys(wanted func(*history.Entry) bool) {
+	rest := history.From(p.lacks.set.In.KeysAndNotes, p.nextKey)
 	page, seen := p.lacks.takeAhead(rest, wanted)
 	for _, e := range page {
-		p.lacks.markSent(e.id)
+		p.lacks.markSent(e.ID)
 	}
 	if p.channel.backlog.queuePage(p.lacks, page, false); seen < len(rest) {
-		p.nextKey = rest[seen].seq
+		p.nextKey = rest[seen].Seq
 	} else {
 		p.stage, p.nextKey = p.stage+1, 0
 	}
@@ -217,9 +212,9 @@ func (p *previewer) queueKeys(wanted func(*entry) bool) {
 
 // queueOldKeys queues a page of the old epochs. The notes under them go with the history.
 func (p *previewer) queueOldKeys() {
-	page, seen := p.lacks.takeAhead(p.old.unsent, func(*entry) bool { return true })
+	page, seen := p.lacks.takeAhead(p.old.unsent, func(*history.Entry) bool { return true })
 	for _, e := range page {
-		p.lacks.markSent(e.id)
+		p.lacks.markSent(e.ID)
 	}
 	p.old.unsent = p.old.unsent[seen:]
 	p.channel.backlog.queuePage(p.lacks, page, true)
@@ -227,11 +222,11 @@ func (p *previewer) queueOldKeys() {
 
 // queueList describes a page of the documents of which the device lacks a head.
 func (p *previewer) queueList() {
-	f, docs := p.lacks, p.lacks.set.scope.documents
+	f, docs := p.lacks, p.lacks.set.In.Documents
 	var page describing
-	for work := 0; p.nextDocument < len(docs) && !page.full() && work < scanPage; p.nextDocument++ {
+	for work := 0; p.nextDocument < len(docs) && !page.full() && work < pace.ScanPage; p.nextDocument++ {
 		d := docs[p.nextDocument]
-		if work += len(d.heads) * f.cost(); !p.isChanged[d] && slices.ContainsFunc(d.heads, f.owes) {
+		if work += len(d.Heads) * f.cost(); !p.isChanged[d] && slices.ContainsFunc(d.Heads, f.owes) {
 			p.describe(&page, d)
 		}
 	}
@@ -267,16 +262,16 @@ func (page *describing) full() bool {
 }
 
 // describe adds a document to a page, and queues its heads unless they have gone with its history.
-func (p *previewer) describe(page *describing, d *document) {
-	heads, about := d.heads[:min(len(d.heads), protocol.MaxPreviewedHeads)], d.describe()
-	page.documents = append(page.documents, protocol.Previewed{Resource: d.id, Heads: ids(heads), Disputed: about.Disputed[:min(len(about.Disputed), protocol.MaxPreviewedHeads)],
+func (p *previewer) describe(page *describing, d *history.Document) {
+	heads, about := d.Heads[:min(len(d.Heads), protocol.MaxPreviewedHeads)], describeDocument(d)
+	page.documents = append(page.documents, protocol.Previewed{Resource: d.ID, Heads: history.IDs(heads), Disputed: about.Disputed[:min(len(about.Disputed), protocol.MaxPreviewedHeads)],
 		Versions: uint32(about.Versions), SetAside: uint32(about.SetAside), Whole: p.whole[d]})
 	if p.whole[d] {
 		return
 	}
 	for _, e := range heads {
 		o := &outgoing{entry: e, flags: protocol.Ahead | protocol.Bulk}
-		if e.worthListing() {
+		if e.WorthListing() {
 			o.flags |= protocol.Bare
 		}
 		page.bytes += o.size()
@@ -295,49 +290,43 @@ func (p *previewer) queueAsked() {
 	f, ask := p.lacks, p.asked[0]
 	p.asked = p.asked[1:]
 	if !ask.begun {
-		ask.begun, ask.tombs = true, scanTombs([]*document{ask.doc})
-		p.queueOrders(ask.doc.orders)
+		ask.begun, ask.tombs = true, history.ScanTombs([]*history.Document{ask.doc})
+		p.queueOrders(ask.doc.Orders)
 	}
-	if p.queueOrders(ask.tombs.next()); len(ask.tombs.docs) > 0 {
+	if p.queueOrders(ask.tombs.Next()); len(ask.tombs.Docs) > 0 {
 		p.asked = append(p.asked, ask)
 		return
 	}
-	next, rest := ask.scan.entriesFrom(ask.doc, max(ask.next, f.next))
-	page, seen := f.takeAhead(next, func(*entry) bool { return true })
+	next, rest := ask.scan.EntriesFrom(ask.doc, max(ask.next, f.next))
+	page, seen := f.takeAhead(next, func(*history.Entry) bool { return true })
 	if p.channel.backlog.queuePage(f, page, false); seen < len(next) {
-		rest = next[seen].seq
+		rest = next[seen].Seq
 	}
 	if ask.next = rest; rest != 0 {
 		p.asked = append(p.asked, ask)
 		return
 	}
-	f.markSent(ask.doc.id)
-	put(&p.whole, ask.doc, true)
+	f.markSent(ask.doc.ID)
+	collect.Put(&p.whole, ask.doc, true)
 	var last describing
 	p.describe(&last, ask.doc)
 	p.send(protocol.Preview{Documents: last.documents})
 }
 
 // queueOrders queues some erasures, without which a document's versions could not be placed, and their reports.
-func (p *previewer) queueOrders(orders []*order) {
-	var page []*entry
+func (p *previewer) queueOrders(orders []*history.Order) {
+	var page []*history.Entry
 	for _, o := range orders {
-		for _, e := range append([]*entry{o.entry}, o.reports()...) {
+		for _, e := range append([]*history.Entry{o.Entry}, o.Reports()...) {
 			if p.lacks.owes(e) {
 				page = append(page, e)
 				delete(p.lacks.named, e)
-				p.lacks.markSent(e.id)
+				p.lacks.markSent(e.ID)
 			}
 		}
 	}
-	slices.SortFunc(page, bySeq)
+	slices.SortFunc(page, history.BySeq)
 	p.channel.backlog.queuePage(p.lacks, page, false)
-}
-
-// from returns those of some entries, which are in order, from a seq on.
-func from(list []*entry, seq uint64) []*entry {
-	at, _ := slices.BinarySearchFunc(list, &entry{seq: seq}, bySeq)
-	return list[at:]
 }
 
 func (b *backlog) onWantPreview(m *protocol.WantPreview) {
@@ -346,17 +335,17 @@ func (b *backlog) onWantPreview(m *protocol.WantPreview) {
 	if set == nil {
 		return
 	}
-	c.compare.sets[set.slot].round = m.Round
-	if p := b.previewOf(set.scope); p != nil {
+	c.compare.sets[set.Slot].round = m.Round
+	if p := b.previewOf(set.In); p != nil {
 		b.preview(p.lacks)
 		c.wake()
 	}
 }
 
 // previewed returns a document that the other end may hold, and the preview of its scope if there is one.
-func (b *backlog) previewed(resource item.ResourceID) (*document, *previewer) {
-	if d := b.channel.space.documents[resource]; d != nil && b.channel.shares(d.scope.main) {
-		return d, b.previewOf(d.scope)
+func (b *backlog) previewed(resource item.ResourceID) (*history.Document, *previewer) {
+	if d := b.channel.space.Documents[resource]; d != nil && b.channel.shares(d.Scope.Main) {
+		return d, b.previewOf(d.Scope)
 	}
 	return nil, nil
 }
@@ -375,10 +364,10 @@ func (b *backlog) onWantAhead(m *protocol.WantAhead) {
 	if p == nil || c.queue.length(storedLane) >= maxQueuedLive {
 		return
 	}
-	var list []*entry
+	var list []*history.Entry
 	erased := map[item.ID]bool{}
 	for _, id := range m.IDs {
-		if e := d.find(id); e != nil && !e.erased {
+		if e := d.Find(id); e != nil && !e.Erased {
 			list = append(list, e)
 		} else {
 			erased[id] = true
@@ -386,15 +375,15 @@ func (b *backlog) onWantAhead(m *protocol.WantAhead) {
 	}
 	if len(erased) > 0 {
 		for id := range erased {
-			list = append(list, d.scope.load(d.salvageOf(id), nil)...)
+			list = append(list, d.Scope.Load(d.SalvageOf(id), nil)...)
 		}
-		for origin, copies := range d.salvaged {
-			if i := slices.IndexFunc(copies, func(at blobAt) bool { return !at.carrier.erased }); erased[origin.Item] && i >= 0 {
-				list = append(list, copies[i].carrier)
+		for origin, copies := range d.Salvaged {
+			if i := slices.IndexFunc(copies, func(at history.BlobAt) bool { return !at.Carrier.Erased }); erased[origin.Item] && i >= 0 {
+				list = append(list, copies[i].Carrier)
 			}
 		}
 	}
-	slices.SortFunc(list, bySeq)
+	slices.SortFunc(list, history.BySeq)
 	for _, e := range slices.Compact(list) {
 		c.queue.add(storedLane, &outgoing{entry: e, flags: protocol.Ahead})
 	}

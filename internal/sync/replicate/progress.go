@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -21,17 +22,17 @@ func (p spaceProgress) overdue() bool { return p.s.parked.overdue }
 
 // awaits reports whether this node has heard of an item of the scope that has not come, in a preview either, or has yet to heed an erasure.
 // A document whose missing piece has been waited for in vain is reported as incomplete instead.
-func (p spaceProgress) awaits(sc *scope) bool {
+func (p spaceProgress) awaits(sc *history.Scope) bool {
 	s := p.s
-	return s.asking.table.Hinted() || s.outbox.ownWork.putsOffErasure(sc) ||
-		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
-			return !pi.gone && pi.message.Item.Scope == sc.id && !s.parked.isStuck(pi.message.Item.Resource) && s.previews.item(pi.message.Item.ID) == nil
+	return s.asking.table.Hinted() || s.swarm.pulls.Missing() > 0 || s.outbox.ownWork.putsOffErasure(sc) ||
+		slices.ContainsFunc(s.parked.lot.All(), func(pi *parkedItem) bool {
+			return !pi.Gone() && pi.Message.Item.Scope == sc.ID && !s.parked.isStuck(pi.Message.Item.Resource) && s.previews.item(pi.Message.Item.ID) == nil
 		})
 }
 
 // expects reports whether an item will be stored without being asked for.
 func (p spaceProgress) expects(id item.ID) bool {
-	return p.s.parked.byID[id] != nil || p.s.promiser(id) != nil
+	return p.s.parked.has(id) || p.s.promiser(id) != nil
 }
 
 // swamped reports whether so much is late that the absence of an item says nothing.
@@ -55,8 +56,8 @@ func (p channelProgress) late() bool {
 func (p channelProgress) settled() bool { return p.c.compare.settled() }
 
 // comparing reports whether they are finding that out for a scope that they share.
-func (p channelProgress) comparing(sc *scope) bool {
-	return p.c.shares(sc.main) && !p.c.compare.sets[sc.main.slot].until.IsZero()
+func (p channelProgress) comparing(sc *history.Scope) bool {
+	return p.c.shares(sc.Main) && !p.c.compare.sets[sc.Main.Slot].until.IsZero()
 }
 
 // crowded reports whether so many questions and answers wait to be sent that no more should be added.
@@ -66,21 +67,21 @@ func (p channelProgress) crowded() bool { return p.c.queue.length(storedLane) >=
 func (p channelProgress) sendingBulk() bool { return p.c.queue.length(bulkLane) > 0 }
 
 // carries reports whether a live write is on its way to the other end, or only waits for its turn.
-func (p channelProgress) carries(e *entry) bool { return p.c.queue.carries(e) }
+func (p channelProgress) carries(e *history.Entry) bool { return p.c.queue.carries(e) }
 
 // heldBack reports whether the other end has asked this device to hold its writes.
 func (p channelProgress) heldBack() bool { return p.c.pushBack.asked() }
 
 // agreement returns how far two ends that have exchanged their records have got with one scope's items, or with nil all that they share.
-func (p channelProgress) agreement(sc *scope) freshness.Progress {
+func (p channelProgress) agreement(sc *history.Scope) freshness.Progress {
 	c, s := p.c, p.c.space
 	progress, previewed := freshness.Agreed, false
-	for _, set := range s.sets[:len(c.compare.sets)] {
-		switch v := &c.compare.sets[set.slot]; {
-		case !v.shared || c.mode != protocol.Full || sc != nil && set.scope != sc:
+	for _, set := range s.Sets[:len(c.compare.sets)] {
+		switch v := &c.compare.sets[set.Slot]; {
+		case !v.shared || c.mode != protocol.Full || sc != nil && set.In != sc:
 		case v.agreement == announced:
 			progress = freshness.Matched
-		case v.agreement == listed && s.previews.sentBy(c, set.scope) != nil && s.previews.of(set.scope).showsAll():
+		case v.agreement == listed && s.previews.sentBy(c, set.In) != nil && s.previews.of(set.In).showsAll():
 			previewed = true
 		case !c.view().Summarises(c.link.peer):
 			return freshness.Agreed
@@ -106,11 +107,8 @@ func (p channelProgress) claims(current bool) (st protocol.Standing) {
 	if c.lag.reasons&lagRecords != 0 {
 		st |= protocol.RecordsLate
 	}
-	if s.routes.branch.turnsAway(c) {
-		st |= protocol.Narrow
-	}
 	return st | c.neighbourClaims()
 }
 
 // promised reports whether the other end is a host that is sending a backlog of a scope.
-func (p channelProgress) promised(sc *scope) bool { return p.c.promises.of(sc.main) != nil }
+func (p channelProgress) promised(sc *history.Scope) bool { return p.c.promises.of(sc.Main) != nil }

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/base/collect"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -18,7 +21,7 @@ type proofreading struct {
 	next   uint64
 	askers []*heldQuestions
 	// damaged is what the readings have found. Some may have been repaired since.
-	damaged []*entry
+	damaged []*history.Entry
 }
 
 // heldQuestions are one channel's questions about a scope that it hands over.
@@ -43,17 +46,17 @@ func (pr *proofreading) forget(c *channel) {
 }
 
 // holdsBack reports whether a question must wait for a reading, and then keeps it. Otherwise it asks for what the reading found damaged.
-func (rs *receipts) holdsBack(sc *scope, m *protocol.Confirm) bool {
-	c, pr := rs.channel, &sc.proofreading
+func (rs *receipts) holdsBack(sc *history.Scope, m *protocol.Confirm) bool {
+	c, pr := rs.channel, &workOf(sc).proofreading
 	s := c.space
-	if c.shares(sc.main) || len(s.graph.Hosts()) > 1 && !c.withFormerHost() {
+	if c.shares(sc.Main) || len(s.graph.Hosts()) > 1 && !c.withFormerHost() {
 		return false
 	}
 	held := pr.questionsOf(c)
 	if pr.through >= held.records {
-		pr.damaged = slices.DeleteFunc(pr.damaged, func(e *entry) bool { return !e.damaged || e.erased })
+		pr.damaged = slices.DeleteFunc(pr.damaged, func(e *history.Entry) bool { return !e.Damaged || e.Erased })
 		if len(pr.damaged) > 0 && m.Relay && !s.room.short() {
-			c.want(ids(pr.damaged[:min(len(pr.damaged), protocol.MaxIDs)]))
+			c.want(history.IDs(pr.damaged[:min(len(pr.damaged), protocol.MaxIDs)]))
 		}
 		return false
 	}
@@ -75,53 +78,53 @@ func (d *disk) proofread() {
 	if sc == nil {
 		return
 	}
-	var damaged []*entry
+	var damaged []*history.Entry
 	var failure error
 	for _, at := range page {
 		if _, err := n.verify(at); errors.Is(err, ErrDamaged) {
-			damaged = append(damaged, at.entry)
+			damaged = append(damaged, at.Entry)
 		} else if err != nil && !errors.Is(err, ErrNotFound) {
 			failure = err
 		}
 	}
 	n.lock()
 	defer n.unlock()
-	pr := &sc.proofreading
-	pr.damaged, d.unread = append(pr.damaged, damaged...), append(remove(d.unread, sc), sc)
+	pr := &workOf(sc).proofreading
+	pr.damaged, d.unread = append(pr.damaged, damaged...), append(collect.Remove(d.unread, sc), sc)
 	if failure != nil { // The page is read again.
-		d.sweepAt = n.now.Add(retryEvery)
+		d.sweepAt = n.now.Add(pace.RetryEvery)
 	} else if pr.next = next; next == 0 {
-		d.unread = remove(d.unread, sc)
-		sc.finishProofreading()
+		d.unread = collect.Remove(d.unread, sc)
+		finishProofreading(sc)
 	}
 }
 
 // nextUnread returns that scope or nil, the page, and the seq that follows it or zero.
-func (d *disk) nextUnread() (sc *scope, page []location, next uint64) {
+func (d *disk) nextUnread() (sc *history.Scope, page []history.Location, next uint64) {
 	d.node.lock()
 	defer d.node.unlock()
 	if len(d.unread) == 0 {
 		return nil, nil, 0
 	}
 	sc = d.unread[0]
-	pr := &sc.proofreading
+	pr := &workOf(sc).proofreading
 	if pr.begun == 0 {
-		pr.begun = sc.s.recordCount()
+		pr.begun = spaceOf(sc.Space).recordCount()
 	}
-	entries, next := sc.entriesFrom(pr.next, everySeq)
+	entries, next := sc.EntriesFrom(pr.next, history.EverySeq)
 	size := 0
 	for _, e := range entries {
 		if size >= proofreadBytes {
-			return sc, page, e.seq
-		} else if !e.erased && !e.bare() && !e.dispensable() {
-			page, size = append(page, e.location()), size+int(e.size)
+			return sc, page, e.Seq
+		} else if !e.Erased && !e.Bare() && !e.Dispensable() {
+			page, size = append(page, e.Location()), size+int(e.Size)
 		}
 	}
 	return sc, page, next
 }
 
-func (sc *scope) finishProofreading() {
-	pr := &sc.proofreading
+func finishProofreading(sc *history.Scope) {
+	pr := &workOf(sc).proofreading
 	pr.through, pr.begun = pr.begun, 0
 	for _, held := range pr.askers {
 		list := held.list

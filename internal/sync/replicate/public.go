@@ -5,6 +5,7 @@ import (
 
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -16,6 +17,11 @@ type PublicAnswerer func(w gate.Window, m *protocol.ReadPublic, admit func() boo
 // Window returns what an outsider may see of this node.
 func (n *Node) Window() gate.Window { return gate.NewWindow(holdings{&n.Reader}) }
 
+// HasPublic reports whether a space that this node hosts has a public document, whether or not it is served now.
+func (n *Node) HasPublic(resource item.ResourceID) bool {
+	return len(holdings{&n.Reader}.Public(func(id item.ResourceID) bool { return id == resource })) > 0
+}
+
 // holdings is a node as its window reads it.
 type holdings struct{ *Reader }
 
@@ -23,7 +29,7 @@ func (h holdings) WithView(resource item.ResourceID, look func(gate.View)) {
 	h.node.lock()
 	defer h.node.unlock()
 	for _, s := range h.node.order {
-		if d := s.documents[resource]; d != nil && d.scope.id == s.id.Public() {
+		if d := s.Documents[resource]; d != nil && d.Scope.ID == s.id.Public() {
 			look(s.publicView(resource))
 			return
 		}
@@ -45,10 +51,10 @@ func (h holdings) Public(wanted func(item.ResourceID) bool) (list []item.Resourc
 	h.node.lock()
 	defer h.node.unlock()
 	for _, s := range h.node.order {
-		if sc := s.byScope[s.id.Public()]; s.host && sc != nil {
-			for _, d := range sc.documents {
-				if wanted(d.id) {
-					list = append(list, d.id)
+		if sc := s.ByScope[s.id.Public()]; s.host && sc != nil {
+			for _, d := range sc.Documents {
+				if wanted(d.ID) {
+					list = append(list, d.ID)
 				}
 			}
 		}
@@ -58,7 +64,7 @@ func (h holdings) Public(wanted func(item.ResourceID) bool) (list []item.Resourc
 
 func (h holdings) Erased(of *item.Item, id item.ID) bool {
 	fate, _ := h.node.Eraser.Fate(of.Space, of.Scope, of.Resource, id)
-	return fate != Untouched
+	return fate != history.Untouched
 }
 
 func (h holdings) Blob(of *item.Item, index int) ([]byte, error) {
@@ -70,19 +76,19 @@ func (h holdings) Blob(of *item.Item, index int) ([]byte, error) {
 }
 
 func (s *space) publicView(resource item.ResourceID) gate.View {
-	d := s.documents[resource]
-	if d == nil || s.room.unwelcome || d.scope.staleSupport || len(d.disputed()) > 0 {
+	d := s.Documents[resource]
+	if d == nil || s.outdated.parked || s.room.unwelcome || s.n.cfg.Dropped[resource] || d.Scope.StaleSupport || len(d.Disputed()) > 0 {
 		return gate.View{}
 	}
 	// Having the records is not enough: a withdrawal is an item.
 	state := s.standing.told.state
 	if state == freshness.Full { // Only what it lacks of this scope counts, and [publicNews] tells it of that.
-		situation := s.standing.situation(d.scope)
+		situation := s.standing.situation(d.Scope)
 		situation.NoRoom = false
-		state = s.fresh.Report(situation, d.scope.fresh, false).State
+		state = s.fresh.Report(situation, d.Scope.Fresh, false).State
 	}
 	return gate.View{
-		Graph: s.graph, Hosting: s.host, Latest: ids(d.heads[:min(len(d.heads), maxPublicHeads)]),
+		Graph: s.graph, Hosting: s.host, Latest: history.IDs(d.Heads[:min(len(d.Heads), maxPublicHeads)]),
 		Lease: lease{s}, Paused: s.fresh.Paused() || state.InProgress() || state == freshness.Full,
 	}
 }

@@ -2,7 +2,9 @@ package replicate
 
 import (
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -38,30 +40,30 @@ func (p *publicNews) tick() {
 		return
 	}
 	s := c.space
-	sc := s.byScope[s.id.Public()]
-	if sc == nil || !c.shares(sc.main) {
+	sc := s.ByScope[s.id.Public()]
+	if sc == nil || !c.shares(sc.Main) {
 		return
 	}
 	if !p.begun {
 		p.begun = true
-		for _, d := range sc.documents {
-			p.unnamed = append(p.unnamed, ids(d.heads)...)
+		for _, d := range sc.Documents {
+			p.unnamed = append(p.unnamed, history.IDs(d.Heads)...)
 		}
 	}
-	warn := s.host && sc.fresh.Refused && !p.warned
+	warn := s.host && sc.Fresh.Refused && !p.warned
 	if !warn && len(p.unnamed) == 0 {
 		return
 	}
-	if c.view().Content(c.link.peer, sc.id) != gate.Send || c.progress().crowded() {
-		s.wakeIn(retryEvery)
+	if c.view().Content(c.link.peer, sc.ID) != gate.Send || c.progress().crowded() {
+		s.wakeIn(pace.RetryEvery)
 		return
 	}
 	if warn {
 		p.warned = true
-		c.send(storedLane, &protocol.Hint{Scope: sc.id})
+		c.send(storedLane, &protocol.Hint{Scope: sc.ID})
 	}
 	if count := min(len(p.unnamed), protocol.MaxIDs); count > 0 {
-		c.send(storedLane, &protocol.Hint{Scope: sc.id, IDs: p.unnamed[:count:count]})
+		c.send(storedLane, &protocol.Hint{Scope: sc.ID, IDs: p.unnamed[:count:count]})
 		p.unnamed = p.unnamed[count:]
 		s.wakeIn(0)
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
 )
@@ -17,25 +18,43 @@ func (l *Link) PumpWanted() bool { return l.pumpNow.Take() }
 // Pump writes one batch of what is waiting, and reports whether to call it again.
 // Only one goroutine may call it.
 func (l *Link) Pump() (more bool, err error) {
-	n := l.n
-	n.lock()
+	l.n.lock()
+	w := l.collect()
+	l.n.unlock()
+	if w.err != nil {
+		return false, w.err
+	}
+	return w.complete(l.port.Flush)
+}
+
+// collected is a batch that a link's port has admitted, and has yet to write.
+type collected struct {
+	link       *Link
+	loads      []load
+	more, near bool
+	err        error
+}
+
+func (l *Link) collect() collected {
 	if l.closed {
-		n.unlock()
-		return false, ErrClosed
+		return collected{link: l, err: ErrClosed}
 	}
 	w := write{class: uplink.Small}
-	more = l.writer.collect(&w)
-	near := l.writer.path.Near()
-	n.unlock()
+	more := l.writer.collect(&w)
+	return collected{link: l, loads: w.loads, more: more, near: l.writer.path.Near()}
+}
 
+// complete writes the batch, and reads from disk what the next one needs.
+func (w collected) complete(flush func() error) (more bool, err error) {
+	wr := &w.link.writer
 	var reading errgroup.Group
-	if near && len(w.loads) > 0 {
-		reading.Go(func() error { return l.writer.load(w.loads) })
+	if w.near && len(w.loads) > 0 {
+		reading.Go(func() error { return wr.load(w.loads) })
 	}
-	if err = errors.Join(l.port.Flush(), reading.Wait()); err == nil && !near && len(w.loads) > 0 {
-		err = l.writer.load(w.loads)
+	if err = errors.Join(flush(), reading.Wait()); err == nil && !w.near && len(w.loads) > 0 {
+		err = wr.load(w.loads)
 	}
-	return more && err == nil, err
+	return w.more && err == nil, err
 }
 
 // writer chooses what goes into each of a link's writes.
@@ -58,7 +77,7 @@ type writer struct {
 type write struct {
 	// class is that of its least urgent content.
 	class uplink.Class
-	items []*entry
+	items []*history.Entry
 	// mark is set if a Ping should follow it, to learn when it has arrived.
 	mark bool
 	// loads must be read from disk before the link can go on.

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
@@ -21,15 +22,17 @@ const (
 	// byHint is for one that should get it another way, and byUrgentHint if that way may be dead.
 	byHint
 	byUrgentHint
+	// byName is for a peer in a swarm, which asks for it unless another has named it first.
+	byName
 	byPreview
 	byComparison
 )
 
 // wayOf decides that for an item that came on a channel, or with nil is this node's own. A host pushes what a device gave it
-// to everyone, and what another host gave it to its own devices. A device pushes to everyone that it reconciles with.
+// to everyone, and what another host gave it to its own devices. A device pushes to everyone that it reconciles with, but in a swarm.
 func (c *channel) wayOf(m *protocol.Item, from *channel, inFeed bool) way {
 	s, it := c.space, m.Item
-	sc := s.byScope[it.Scope]
+	sc := s.ByScope[it.Scope]
 	feeds := inFeed && c.feed.takesFeed()
 	if s.relaying {
 		if feeds && s.holds(c.link.peer, sc) {
@@ -38,8 +41,8 @@ func (c *channel) wayOf(m *protocol.Item, from *channel, inFeed bool) way {
 		return unshared
 	}
 	envelope := it.Kind == item.Envelope
-	addressed := envelope && (c.host || c.link.peer == it.To) && c.shares(sc.main)
-	if !addressed && (envelope && !c.shares(sc.sealed) || !envelope && !c.shares(sc.main)) && (!feeds || !c.opener) {
+	addressed := envelope && (c.host || c.link.peer == it.To) && c.shares(sc.Main)
+	if !addressed && (envelope && !c.shares(sc.Sealed) || !envelope && !c.shares(sc.Main)) && (!feeds || !c.opener) {
 		return unshared
 	}
 	fed := from != nil && from.feed.fromCarrier()
@@ -47,7 +50,8 @@ func (c *channel) wayOf(m *protocol.Item, from *channel, inFeed bool) way {
 	switch {
 	case from == nil && c.mode != protocol.Full && c.host && c.usable() && s.routes.worthCopies(m):
 		return byCopy
-	case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet, fed && c.host, !feeds && c.mode != protocol.Full && c.opener:
+	case c == from, // Another link to the same peer may be of a later run, which has lost its disk.
+		c.mode == protocol.Quiet, fed && c.host, !feeds && c.mode != protocol.Full && c.opener:
 		return needless
 	case feeds:
 		return byFeed
@@ -59,6 +63,8 @@ func (c *channel) wayOf(m *protocol.Item, from *channel, inFeed bool) way {
 		return byUrgentHint
 	case c.mode != protocol.Full:
 		return byHint
+	case !envelope && s.swarm.names(c, from) && !c.view().Withholds(c.link.peer, it):
+		return byName
 	case m.Flags&protocol.Repair != 0 && (c.host || !addressed) && (it.Kind.Carried() || !c.lacksRepairs(sc)):
 		return byComparison
 	case onHosts && c.host:
@@ -71,14 +77,14 @@ func (c *channel) wayOf(m *protocol.Item, from *channel, inFeed bool) way {
 
 // lacksRepairs reports whether the other end is a reader that was in step with this host, and so lacks what the host has just found that it lacked.
 // Live writes build on those items, and would wait for a comparison.
-func (c *channel) lacksRepairs(sc *scope) bool {
-	return c.space.host && c.feed.isReader() && c.shares(sc.main) && c.compare.sets[sc.main.slot].settled() &&
+func (c *channel) lacksRepairs(sc *history.Scope) bool {
+	return c.space.host && c.feed.isReader() && c.shares(sc.Main) && c.compare.sets[sc.Main.Slot].settled() &&
 		c.lag.unsentSince.IsZero() && c.queue.length(bulkLane) < maxPushedRepairs
 }
 
 // spread passes on an item that has just been stored, or on a relay, where it has no entry, received.
-func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
-	if e.withhold() {
+func (s *space) spread(e *history.Entry, m *protocol.Item, from *channel) {
+	if withhold(e) {
 		return
 	}
 	if s.host && from != nil && from.host && m.Item.Kind.Carried() && m.Flags&(protocol.Live|protocol.Bulk) == 0 {
@@ -110,11 +116,12 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 		s.feed.add(e, passed, passed.Flags, st, from)
 		defer s.feed.trim()
 	}
+	var named []*channel
 	for _, c := range s.channels {
 		c.publicNews.add(m.Item)
 		way := c.wayOf(m, from, inFeed)
 		if way != unshared && e != nil {
-			c.compare.bookRoutine(e.set())
+			c.compare.expectSum(e.Set())
 		}
 		switch way {
 		case unshared, needless:
@@ -133,10 +140,18 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 		case byHint, byUrgentHint:
 			c.hints.add(e, relayed.Flags, way == byUrgentHint)
 		case byPreview:
-			c.backlog.previewOf(e.scope).offer(e, relayed)
+			c.backlog.previewOf(e.Scope).offer(e, relayed)
 		case byComparison:
-			c.lag.leaveToComparison(e.set())
+			c.lag.leaveToComparison(e.Set())
+		case byName:
+			named = append(named, c)
 		}
+	}
+	if s.host && e != nil {
+		s.pushed.add(e, m.Flags)
+	}
+	if len(named) > 0 {
+		s.swarm.offer(e, relayed, named, from == nil)
 	}
 }
 

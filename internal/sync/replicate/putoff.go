@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/layout"
 )
 
 // A space's first hosts end with a signed retire that has not seen them. So an owner's device that cannot tell whether
@@ -37,7 +39,7 @@ func (cs *Cuts) PutOff(id authority.SpaceID, notice identity.Retirement, keep []
 	defer n.unlock()
 	s, err := n.known(id)
 	if err == nil {
-		n.disk.storeMark(append(stateMark(tagPutOff, id, keep), notice.Marshal()...))
+		n.disk.storeMark(append(layout.StateMark(layout.TagPutOff, id, keep), notice.Marshal()...))
 		s.putOff.note(retirement{notice, keep})
 		s.putOff.follow()
 	}
@@ -51,7 +53,7 @@ func (cs *Cuts) StillPutOff() (notices map[authority.SpaceID][]identity.Retireme
 	defer n.unlock()
 	for _, s := range n.order {
 		for _, r := range s.putOff.unsigned() {
-			put(&notices, s.id, append(notices[s.id], r.notice))
+			collect.Put(&notices, s.id, append(notices[s.id], r.notice))
 		}
 	}
 	return notices

@@ -3,6 +3,7 @@ package replicate
 import (
 	"slices"
 
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
@@ -23,7 +24,7 @@ type sendQueue struct {
 }
 
 // resend pushes a recent write of this node's to one more peer.
-func (q *sendQueue) resend(e *entry) {
+func (q *sendQueue) resend(e *history.Entry) {
 	q.add(liveLane, &outgoing{entry: e, flags: protocol.Live | protocol.WantReceipt})
 }
 
@@ -41,7 +42,7 @@ func (q *sendQueue) liveBytes() (bytes int) {
 
 // push queues an item that nobody asked for. A reader that falls too far behind
 // loses its queue, and finds what it missed by comparing.
-func (q *sendQueue) push(e *entry, m *protocol.Item) {
+func (q *sendQueue) push(e *history.Entry, m *protocol.Item) {
 	c := q.channel
 	lane, limit := storedLane, maxQueuedLive
 	o := &outgoing{entry: e, flags: m.Flags, pushed: true, listable: true}
@@ -75,7 +76,7 @@ func (q *sendQueue) giveUp() {
 		return
 	}
 	c.lag.withhold()
-	for _, set := range c.space.sets[:len(c.compare.sets)] {
+	for _, set := range c.space.Sets[:len(c.compare.sets)] {
 		c.compare.restart(set)
 	}
 }
@@ -87,21 +88,21 @@ func (q *sendQueue) uplinkFull() bool { return q.channel.link.n.uplink.Full() }
 func (q *sendQueue) onWant(m *protocol.Want) {
 	c := q.channel
 	s := c.space
-	list := slices.DeleteFunc(c.remnants.orHeld(m.IDs), func(e *entry) bool { return !s.holds(c.link.peer, e.scope) })
+	list := slices.DeleteFunc(c.remnants.orHeld(m.IDs), func(e *history.Entry) bool { return !s.holds(c.link.peer, e.Scope) })
 	size := 0
 	for _, e := range list {
-		size += int(e.size)
+		size += int(e.Size)
 	}
 	lane, flags, limit := storedLane, protocol.ItemFlags(0), maxQueuedLive
 	if size > item.MaxPayload {
 		lane, flags, limit = bulkLane, protocol.Bulk, maxQueuedBulk
 	}
 	if len(q.lanes[lane]) < limit {
-		var moved []*entry
+		var moved []*history.Entry
 		if lane == storedLane {
-			list, moved = c.backlog.expedite(list)
+			list, moved = c.backlog.expedite(s.swarm.answer(c, list))
 		}
-		slices.SortFunc(list, bySeq)
+		slices.SortFunc(list, history.BySeq)
 		// A host that needs relays is asked by a crowd, however little each reader lacks.
 		before, full := len(q.lanes[lane]), q.uplinkFull() && (size > batchBytes || len(s.steering.relays) > 0)
 		q.addStored(lane, list, flags)
@@ -115,7 +116,7 @@ func (q *sendQueue) onWant(m *protocol.Want) {
 }
 
 // addStored queues items from disk, but for those that are already under way.
-func (q *sendQueue) addStored(lane laneID, list []*entry, flags protocol.ItemFlags) {
+func (q *sendQueue) addStored(lane laneID, list []*history.Entry, flags protocol.ItemFlags) {
 	if len(list) == 0 {
 		return
 	}
@@ -125,9 +126,9 @@ func (q *sendQueue) addStored(lane laneID, list []*entry, flags protocol.ItemFla
 			continue
 		}
 		queued[e] = true
-		q.channel.space.blobs.orphans.lackedBy(q.channel, e)
-		o := &outgoing{entry: e, flags: flags, remnant: e.erased}
-		if e.kind == item.Version && (!e.saved() || e.scope.handOver != nil) {
+		q.channel.space.lackedBy(q.channel, e)
+		o := &outgoing{entry: e, flags: flags, remnant: e.Erased}
+		if e.Kind == item.Version && (!e.Saved() || workOf(e.Scope).handOver != nil) {
 			// It is news to everyone, and someone is waiting to hear that it is safe.
 			o.flags = flags&^protocol.Repair | protocol.WantReceipt
 			q.channel.keys.sendUnsavedNotes()
@@ -148,7 +149,7 @@ func (q *sendQueue) add(lane laneID, o *outgoing) {
 		return
 	}
 	if o.pushed && c.backlog.listsOnly(o.entry, o.flags) {
-		c.lag.leaveToComparison(o.entry.set())
+		c.lag.leaveToComparison(o.entry.Set())
 		return
 	}
 	if lane == liveLane && o.listable && c.feed.spared() {
@@ -201,7 +202,7 @@ func (q *sendQueue) placeForWrite() int {
 
 // fansOut reports whether this is one of many envelopes that are being made at once.
 func (o *outgoing) fansOut() bool {
-	return o.flags == protocol.Bulk && o.entry != nil && o.entry.kind == item.Envelope
+	return o.flags == protocol.Bulk && o.entry != nil && o.entry.Kind == item.Envelope
 }
 
 // length counts what is queued in a lane.

@@ -3,23 +3,17 @@ package replicate
 import (
 	"errors"
 
-	"golang.org/x/time/rate"
-
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/ration"
 )
-
-// Every holder must keep a record or an item once one has, so the only place to
-// bound them is where they enter. Bounds are by person, because devices are free.
 
 var errOverBudget = errors.New("the peer has sent more of a space than it may")
 
-// rations is what a space has taken from those who could send without end. The
-// zero person stands for all who are not members.
+// rations is what a space has taken from those who could send without end.
 type rations struct {
-	space    *space
-	records  map[identity.PersonID]*rate.Limiter
-	handOver map[identity.PersonID]int
+	space *space
+	book  ration.Book
 }
 
 func sizeOfRecords(records []*authority.Record) (size int) {
@@ -52,29 +46,11 @@ func (rs *rations) mayBring(c *channel, records []*authority.Record) bool {
 // spend takes bytes of records from a person's ration, unless that is used up.
 func (rs *rations) spend(person identity.PersonID, size int) bool {
 	s := rs.space
-	if s.graph.Level(person, s.id.Root()) == authority.Admin {
-		return true
-	}
-	left := rs.records[person]
-	if left == nil {
-		daily := memberRecordBytes
-		if person == (identity.PersonID{}) {
-			daily = outsiderRecordBytes
-		}
-		left = rate.NewLimiter(rate.Limit(float64(daily)/recordRationEvery.Seconds()), daily)
-		put(&rs.records, person, left)
-	}
-	return left.TokensAt(s.n.now) > 0 && left.ReserveN(s.n.now, min(size, left.Burst())).OK()
+	return s.graph.Level(person, s.id.Root()) == authority.Admin || rs.book.SpendRecords(person, size, s.n.now)
 }
 
 // mayHandOver counts an item of a scope that its sender is no longer in, and reports whether it fits.
 func (rs *rations) mayHandOver(c *channel, size int) bool {
 	person, _ := c.space.graph.PersonOf(c.link.peer)
-	taken, all := &rs.handOver, identity.PersonID{}
-	if (*taken)[person]+size > maxHandOverBytes || (*taken)[all]+size > maxAllHandOverBytes {
-		return false
-	}
-	put(taken, person, (*taken)[person]+size)
-	put(taken, all, (*taken)[all]+size)
-	return true
+	return rs.book.SpendHandOver(person, size)
 }

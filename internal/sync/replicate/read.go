@@ -9,43 +9,33 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/store"
 )
 
 // Reader reads a node's items and blobs for its own user. It shows only scopes that the node may hold.
-type Reader struct{ node *Node }
-
-// location is what it takes to read an item without the lock.
-type location struct {
-	entry *entry
-	// apart is where the blobs are, unless that is with the item.
-	ref, apart store.Ref
-	rawSize    int
-	// bare is set if the blobs are not here, or not wanted.
-	bare bool
-}
-
-func (e *entry) location() location {
-	return location{e, e.ref, e.apart, int(e.rawSize), e.bare()}
+type Reader struct {
+	history.Reader
+	node *Node
 }
 
 // read returns an item and its blobs, checked against the store's checksum. A bare one is checked against its ID, which leaves out the signature.
-func (rd *Reader) read(at location) (*item.Item, []byte, error) {
-	if at.bare {
+func (rd *Reader) read(at history.Location) (*item.Item, []byte, error) {
+	if at.Bare {
 		it, err := rd.readItem(at)
 		return it, nil, err
 	}
-	body, err := rd.node.cfg.Store.Read(at.ref)
-	if err == nil && len(body) < at.rawSize {
+	body, err := rd.node.cfg.Store.Read(at.Ref)
+	if err == nil && len(body) < at.RawSize {
 		err = store.ErrCorrupt
 	}
 	if err != nil {
 		return nil, nil, rd.unreadable(at, err)
 	}
-	raw, payload := body[:at.rawSize:at.rawSize], body[at.rawSize:]
-	if at.apart != 0 {
-		if payload, err = rd.node.cfg.Store.Read(at.apart); err != nil {
+	raw, payload := body[:at.RawSize:at.RawSize], body[at.RawSize:]
+	if at.Apart != 0 {
+		if payload, err = rd.node.cfg.Store.Read(at.Apart); err != nil {
 			return nil, nil, rd.unreadable(at, err)
 		}
 	}
@@ -54,29 +44,29 @@ func (rd *Reader) read(at location) (*item.Item, []byte, error) {
 }
 
 // readItem returns an item without its blobs, checked against its ID.
-func (rd *Reader) readItem(at location) (*item.Item, error) {
-	raw, err := rd.node.cfg.Store.ReadAt(at.ref, 0, at.rawSize)
+func (rd *Reader) readItem(at history.Location) (*item.Item, error) {
+	raw, err := rd.node.cfg.Store.ReadAt(at.Ref, 0, at.RawSize)
 	if err != nil {
 		return nil, rd.unreadable(at, err)
 	}
 	return rd.parse(at, raw)
 }
 
-func (rd *Reader) parse(at location, raw []byte) (*item.Item, error) {
+func (rd *Reader) parse(at history.Location, raw []byte) (*item.Item, error) {
 	it, err := item.Parse(raw)
-	if err != nil || it.ID != at.entry.id {
+	if err != nil || it.ID != at.Entry.ID {
 		return nil, rd.unreadable(at, store.ErrCorrupt)
 	}
 	return it, nil
 }
 
 // readBlob returns one of an item's blobs, checked against its hash.
-func (rd *Reader) readBlob(at location, it *item.Item, i int) ([]byte, error) {
-	ref, start := at.ref, at.rawSize
-	if at.bare {
+func (rd *Reader) readBlob(at history.Location, it *item.Item, i int) ([]byte, error) {
+	ref, start := at.Ref, at.RawSize
+	if at.Bare {
 		return nil, ErrNotHere
-	} else if at.apart != 0 {
-		ref, start = at.apart, 0
+	} else if at.Apart != 0 {
+		ref, start = at.Apart, 0
 	}
 	data, err := rd.node.cfg.Store.ReadAt(ref, start+it.BlobOffset(i), int(it.Blobs[i].Size))
 	if err == nil && item.HashBlob(data) != it.Blobs[i].ID {
@@ -95,7 +85,7 @@ func exhausted(err error) bool {
 
 // unreadable marks an item as damaged: a disk that cannot return it has lost it. Whatever would read it
 // again relies on that, so only a move, a lack of descriptors or the node's end leaves it unmarked.
-func (rd *Reader) unreadable(at location, err error) error {
+func (rd *Reader) unreadable(at history.Location, err error) error {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
@@ -104,32 +94,32 @@ func (rd *Reader) unreadable(at location, err error) error {
 		return ErrClosed
 	case exhausted(err):
 		return err
-	case at.entry.ref != at.ref || at.entry.location().apart != at.apart:
+	case at.Entry.Ref != at.Ref || at.Entry.Location().Apart != at.Apart:
 		return errMoved
-	case at.entry.erased: // It is in no digest, and is not fetched again.
-		at.entry.damaged = true
+	case at.Entry.Erased: // It is in no digest, and is not fetched again.
+		at.Entry.Damaged = true
 		return fmt.Errorf("item %w", ErrNotFound)
 	}
-	d := &at.entry.scope.s.damage
-	if d.found(at.entry); !d.awaited[at.entry] {
+	d := &spaceOf(at.Entry.Scope.Space).damage
+	if d.found(at.Entry); !d.awaited[at.Entry] {
 		return fmt.Errorf("%w (%w)", ErrBeyondRepair, err)
 	}
 	return fmt.Errorf("%w (%w)", ErrDamaged, err)
 }
 
-func (rd *Reader) locate(space authority.SpaceID, id item.ID) (location, error) {
+func (rd *Reader) locate(space authority.SpaceID, id item.ID) (history.Location, error) {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	e, err := n.readable(space, id)
+	e, err := n.history.Readable(space, id)
 	if err != nil {
-		return location{}, err
+		return history.Location{}, err
 	}
-	return e.location(), nil
+	return e.Location(), nil
 }
 
 // reading finds an item and reads it, again if it moves meanwhile.
-func reading(find func(authority.SpaceID, item.ID) (location, error), space authority.SpaceID, id item.ID, read func(location) error) error {
+func reading(find func(authority.SpaceID, item.ID) (history.Location, error), space authority.SpaceID, id item.ID, read func(history.Location) error) error {
 	for {
 		at, err := find(space, id)
 		if err == nil {
@@ -141,18 +131,22 @@ func reading(find func(authority.SpaceID, item.ID) (location, error), space auth
 	}
 }
 
-// Holds reports whether an item is here to be read, as far as is known without reading it.
-func (rd *Reader) Holds(space authority.SpaceID, id item.ID) bool {
+// Holds reports whether some items are all here to be read, as far as is known without reading them.
+func (rd *Reader) Holds(space authority.SpaceID, ids ...item.ID) bool {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	e, err := n.readable(space, id)
-	return err == nil && !e.erased && !e.damaged && !e.stub
+	for _, id := range ids {
+		if e, err := n.history.Readable(space, id); err != nil || e.Erased || e.Damaged || e.Stub {
+			return false
+		}
+	}
+	return true
 }
 
 // Item returns a held item.
 func (rd *Reader) Item(space authority.SpaceID, id item.ID) (it *item.Item, _ error) {
-	err := reading(rd.locate, space, id, func(at location) (err error) {
+	err := reading(rd.locate, space, id, func(at history.Location) (err error) {
 		it, err = rd.readItem(at)
 		return err
 	})
@@ -161,7 +155,7 @@ func (rd *Reader) Item(space authority.SpaceID, id item.ID) (it *item.Item, _ er
 
 // Load returns a held item and its blobs, which it fetches if they are not here.
 func (rd *Reader) Load(space authority.SpaceID, id item.ID) (it *item.Item, blobs []byte, _ error) {
-	err := reading(rd.locateBlobs, space, id, func(at location) (err error) {
+	err := reading(rd.locateBlobs, space, id, func(at history.Location) (err error) {
 		it, blobs, err = rd.read(at)
 		return err
 	})
@@ -172,7 +166,7 @@ func (rd *Reader) Load(space authority.SpaceID, id item.ID) (it *item.Item, blob
 func (rd *Reader) Blob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) ([]byte, error) {
 	data, err := rd.blob(rd.locateBlobs, space, resource, id, index)
 	if errors.Is(err, ErrDamaged) {
-		if at, _, _, lost := rd.locateBlob(space, resource, id, index); lost == nil && rd.node.awaitRepair(at.entry) {
+		if at, _, _, lost := rd.locateBlob(space, resource, id, index); lost == nil && rd.node.awaitRepair(at.Entry) {
 			return rd.blob(rd.locateBlobs, space, resource, id, index)
 		}
 	}
@@ -184,16 +178,16 @@ func (rd *Reader) HeldBlob(space authority.SpaceID, resource item.ResourceID, id
 	return rd.blob(rd.locate, space, resource, id, index)
 }
 
-func (rd *Reader) blob(find func(authority.SpaceID, item.ID) (location, error), space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (data []byte, _ error) {
+func (rd *Reader) blob(find func(authority.SpaceID, item.ID) (history.Location, error), space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (data []byte, _ error) {
 	first := index
-	carrier := func(space authority.SpaceID, id item.ID) (at location, err error) {
+	carrier := func(space authority.SpaceID, id item.ID) (at history.Location, err error) {
 		var inLimbo bool
 		if at, index, inLimbo, err = rd.locateBlob(space, resource, id, first); err != nil || inLimbo {
 			return at, err
 		}
-		return find(space, at.entry.id)
+		return find(space, at.Entry.ID)
 	}
-	err := reading(carrier, space, id, func(at location) error {
+	err := reading(carrier, space, id, func(at history.Location) error {
 		it, err := rd.readItem(at)
 		if err != nil {
 			return err
@@ -213,7 +207,7 @@ func (rd *Reader) Prefetch(space authority.SpaceID, list []item.ID) {
 	n.lock()
 	defer n.unlock()
 	if s := n.spaces[space]; s != nil {
-		s.blobs.demand(s.entries(list))
+		s.backfill.demand(s.Entries(list))
 	}
 }
 
@@ -224,30 +218,30 @@ func (rd *Reader) AwaitBlobs(space authority.SpaceID, id item.ID) error {
 }
 
 // locateBlobs is locate for a reader of blobs. It waits for them if they are not here.
-func (rd *Reader) locateBlobs(space authority.SpaceID, id item.ID) (at location, _ error) {
+func (rd *Reader) locateBlobs(space authority.SpaceID, id item.ID) (at history.Location, _ error) {
 	n := rd.node
 	var asked bool
 	var failures uint64
 	err := n.wait(context.Background(), func() (*broadcast, error) {
-		e, err := n.readable(space, id)
+		e, err := n.history.Readable(space, id)
 		if err != nil {
 			return nil, err
 		}
-		if at = e.location(); e.doc != nil {
-			e.doc.use()
+		if at = e.Location(); e.Doc != nil {
+			useDocument(e.Doc)
 		}
-		s := e.scope.s
+		s := spaceOf(e.Scope.Space)
 		if !asked {
 			asked, failures = true, s.asking.unread
 		}
 		// Blobs that came may have been dropped again before this reader woke.
-		if e.bare() && failures == s.asking.unread && !e.demanded() {
-			s.blobs.demand(e.readAhead())
+		if e.Bare() && failures == s.asking.unread && !isDemanded(e) {
+			s.backfill.demand(e.ReadAhead())
 		}
 		switch {
-		case !e.bare():
+		case !e.Bare():
 			return nil, nil
-		case n.cfg.NeverWait || !e.demanded():
+		case n.cfg.NeverWait || !isDemanded(e):
 			return nil, ErrNotHere
 		}
 		return &n.fetches.changed, nil
@@ -260,8 +254,8 @@ func (rd *Reader) Bare(space authority.SpaceID, id item.ID) bool {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	e, err := n.readable(space, id)
-	return err == nil && e.bare()
+	e, err := n.history.Readable(space, id)
+	return err == nil && e.Bare()
 }
 
 // Arrived reports whether a version is here, and no BlobsAdded is to follow. One that is erased or only previewed is not here.
@@ -269,8 +263,8 @@ func (rd *Reader) Arrived(space authority.SpaceID, id item.ID) bool {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	e, err := n.readable(space, id)
-	return err == nil && !e.early
+	e, err := n.history.Readable(space, id)
+	return err == nil && !e.Early
 }
 
 // Carrier returns the item that has a blob of a resource now, and the blob's position in it.
@@ -284,34 +278,34 @@ func (rd *Reader) Carrier(space authority.SpaceID, resource item.ResourceID, blo
 }
 
 // locateBlob finds a blob where it was first carried or, once that item is erased, in a salvage. Failing those, it may be in limbo.
-func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (_ location, _ int, inLimbo bool, _ error) {
+func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) (_ history.Location, _ int, inLimbo bool, _ error) {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	d := n.anyDocument(space, resource)
+	d := n.history.AnyDocument(space, resource)
 	if d == nil {
-		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
+		return history.Location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
 	}
-	e := d.find(id)
-	if gone := e == nil || e.erased || e.stub; gone || e.bare() && d.haunted() {
-		copies := d.copiesOf(item.Origin{Item: id, Index: uint16(index)})
-		i := slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased && !p.carrier.bare() })
+	e := d.Find(id)
+	if gone := e == nil || e.Erased || e.Stub; gone || e.Bare() && d.Haunted() {
+		copies := d.CopiesOf(item.Origin{Item: id, Index: uint16(index)})
+		i := slices.IndexFunc(copies, func(p history.BlobAt) bool { return !p.Carrier.Erased && !p.Carrier.Bare() })
 		if i < 0 && gone && len(copies) > 0 {
-			i = max(0, slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased }))
+			i = max(0, slices.IndexFunc(copies, func(p history.BlobAt) bool { return !p.Carrier.Erased }))
 		}
 		if i >= 0 {
-			e, index = copies[i].carrier, copies[i].index
+			e, index = copies[i].Carrier, copies[i].Index
 		}
 	}
-	if e == nil && d.haunted() || e != nil && e.erased && e.bare() {
-		return location{}, 0, false, ErrContentGone
+	if e == nil && d.Haunted() || e != nil && e.Erased && e.Bare() {
+		return history.Location{}, 0, false, ErrContentGone
 	} else if e == nil {
-		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
+		return history.Location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
 	}
-	if e.stub {
-		return location{}, 0, false, ErrNotHere
+	if e.Stub {
+		return history.Location{}, 0, false, ErrNotHere
 	}
-	return e.location(), index, e.erased, nil
+	return e.Location(), index, e.Erased, nil
 }
 
 // Envelopes lists the held envelopes of an epoch for one device.
@@ -319,9 +313,9 @@ func (rd *Reader) Envelopes(space authority.SpaceID, epoch item.ID, to identity.
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	e, err := n.readable(space, epoch)
+	e, err := n.history.Readable(space, epoch)
 	if err != nil {
 		return nil
 	}
-	return ids(e.scope.s.envelopes[address{e, to}])
+	return history.IDs(e.Scope.Space.Envelopes[history.Address{Epoch: e, To: to}])
 }

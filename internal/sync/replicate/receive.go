@@ -5,13 +5,13 @@ import (
 	"errors"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/observe"
 	"harborline/internal/sync/protocol"
 )
 
@@ -24,33 +24,25 @@ var (
 func (l *Link) Receive(frame []byte) error {
 	number, m, err := protocol.Decode(frame)
 	if err != nil {
+		if l.mayBeTooNew(number) {
+			return nil
+		}
 		return err
 	}
 	for m := range protocol.Each(m) {
-		if _, err := l.receive(number, m); err != nil {
+		if err := l.receive(number, m); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// receive also returns the time that a message took, but for the last wait for the lock, which is others' doing.
-// One that brings new records counts for nothing: like items, those are no questions, and have a ration of their own.
-func (l *Link) receive(number protocol.Channel, m protocol.Message) (spent time.Duration, err error) {
-	start := time.Now()
+func (l *Link) receive(number protocol.Channel, m protocol.Message) error {
 	step, err := l.prepare(number, m)
-	if spent = time.Since(start); step == nil || err != nil {
-		return spent, err
-	}
-	err = l.finish(func() error {
-		start := time.Now()
-		err := step()
-		if spent += time.Since(start); l.broughtRecords {
-			spent, l.broughtRecords = 0, false
-		}
+	if err != nil {
 		return err
-	})
-	return spent, err
+	}
+	return l.finish(step)
 }
 
 // finish runs the part of handling a message that needs the lock.
@@ -66,8 +58,18 @@ func (l *Link) finish(step func() error) error {
 	return step()
 }
 
-// on returns a step for a channel. A channel that is gone was closed while the message was on its way.
+// on returns a step for a channel. A parked space takes none.
 func (l *Link) on(number protocol.Channel, step func(*channel) error) func() error {
+	return func() error {
+		if c := l.channels[number]; c != nil && !c.parked() {
+			return step(c)
+		}
+		return nil
+	}
+}
+
+// evenParked is on for what keeps up a channel and its records. A channel that is gone was closed while the message was on its way.
+func (l *Link) evenParked(number protocol.Channel, step func(*channel) error) func() error {
 	return func() error {
 		if c := l.channels[number]; c != nil {
 			return step(c)
@@ -81,8 +83,6 @@ func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() erro
 	switch m := m.(type) {
 	case *protocol.Beat, *protocol.Unknown:
 		return nil, nil
-	case *protocol.Welcome:
-		return func() error { l.knows = m.Knows; return nil }, nil
 	case *protocol.Pong:
 		heard := l.n.cfg.Now() // A wait for the lock would look like a queue on the uplink.
 		return func() error { l.liveness.onPong(heard); return nil }, nil
@@ -110,7 +110,7 @@ func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() erro
 	if number == 0 {
 		return func() error { return l.handle(m) }, nil
 	}
-	return l.on(number, func(c *channel) error { return c.handle(m) }), nil
+	return l.evenParked(number, func(c *channel) error { return c.handle(m) }), nil
 }
 
 func (l *Link) prepareHello(m *protocol.Hello) (func() error, error) {
@@ -121,12 +121,7 @@ func (l *Link) prepareHello(m *protocol.Hello) (func() error, error) {
 	if chain.Device() != l.peer {
 		return nil, errNotTheirs
 	}
-	return func() error {
-		if l.chain, l.knows = chain, m.Knows; m.Knows != protocol.Known() {
-			l.send(&protocol.Welcome{Knows: protocol.Known()})
-		}
-		return nil
-	}, nil
+	return func() error { l.chain = chain; return nil }, nil
 }
 
 // prepareRecords verifies, in parallel, the records that are new.
@@ -140,7 +135,7 @@ func (l *Link) prepareRecords(number protocol.Channel, m *protocol.RawRecords) (
 	}
 	var raws [][]byte
 	var offered bool
-	sift := l.on(number, func(c *channel) error {
+	sift := l.evenParked(number, func(c *channel) error {
 		raws, offered = c.records.unknown(slices.Clone(m.List), ids), c.space == nil
 		return nil
 	})
@@ -173,7 +168,7 @@ func (l *Link) verifyRecords(number protocol.Channel, raws [][]byte) (func() err
 		id, _ := authority.IDOf(raws[i]) // It had one when it was sifted.
 		unreadable, records = append(unreadable, id), slices.DeleteFunc(records, func(r *authority.Record) bool { return r == nil })
 	}
-	return l.on(number, func(c *channel) error {
+	return l.evenParked(number, func(c *channel) error {
 		c.records.onUnreadable(unreadable)
 		return c.records.onRecords(records)
 	}), nil
@@ -238,7 +233,7 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 
 func (c *channel) auditArrival(m *protocol.Item) {
 	if m.Flags&protocol.Bare == 0 {
-		c.link.n.audit(Audit{Kind: AuditArrived, Space: m.Item.Space, Scope: m.Item.Scope, ID: m.Item.ID, Item: m.Item, Peer: c.link.peer})
+		c.link.n.audit(observe.Audit{Kind: observe.AuditArrived, Space: m.Item.Space, Scope: m.Item.Scope, ID: m.Item.ID, Item: m.Item, Peer: c.link.peer})
 	}
 }
 
@@ -247,6 +242,8 @@ func (l *Link) handle(m protocol.Message) error {
 	switch m := m.(type) {
 	case *protocol.Ping:
 		l.send(&protocol.Pong{})
+	case *protocol.Progress:
+		l.heart.onProgress(m)
 	case *protocol.Renew:
 		l.renewal.onRenew(m)
 	case *protocol.Renewed:
@@ -281,12 +278,14 @@ func (c *channel) handle(m protocol.Message) error {
 	case *protocol.Clock:
 		c.onClock(m)
 	default:
-		if c.membership != authority.Stranger {
+		if c.heedsContent() {
 			return c.handleContent(m)
 		}
 	}
 	return nil
 }
+
+func (c *channel) heedsContent() bool { return c.membership != authority.Stranger && !c.parked() }
 
 // handleContent deals with a message from a present or former member.
 func (c *channel) handleContent(m protocol.Message) error {
@@ -301,12 +300,14 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.queue.onSkip(m)
 	case *protocol.Hint:
 		c.space.asking.onHint(c, m)
+	case *protocol.Reached:
+		c.onReached(m)
 	case *protocol.Want:
 		c.queue.onWant(m)
 	case *protocol.WantBlobs:
 		c.backlog.onWantBlobs(m)
 	case *protocol.NoBlobs:
-		c.space.blobs.onNoBlobs(c, m)
+		c.space.backfill.onNoBlobs(c, m)
 		c.forwarding.onNoBlobs(m)
 	case *protocol.Preview:
 		c.space.previews.onPreview(c, m)
@@ -319,7 +320,7 @@ func (c *channel) handleContent(m protocol.Message) error {
 	case *protocol.Confirm:
 		c.receipts.onConfirm(m)
 	case *protocol.Dated:
-		c.space.evidence.onDated(c, m)
+		onDated(&c.space.Evidence, c, m)
 	case *protocol.RunKey:
 		c.onRunKey(m)
 	case *protocol.Receipt:

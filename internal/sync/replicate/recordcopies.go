@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/layout"
 	"harborline/internal/sync/store"
 )
 
@@ -38,19 +40,19 @@ func (ld *loader) noteStored(r *authority.Record, ref store.Ref) {
 // topUp stores the copies that a record lacks.
 func (ld *loader) topUp(e *recordEntry) (err error) {
 	s := ld.space
-	add := func(tag metaTag, body []byte) (store.Ref, error) {
-		return s.n.disk.append(binary.BigEndian.AppendUint64(meta(tag, s.id, 8), uint64(e.first)), body)
+	add := func(tag layout.Tag, body []byte) (store.Ref, error) {
+		return s.n.disk.append(binary.BigEndian.AppendUint64(layout.Meta(tag, s.id, 8), uint64(e.first)), body)
 	}
 	for i := range e.intact {
 		if e.intact[i] != 0 {
 			continue
 		}
 		if ld.keepsApart(e.record) {
-			if _, err := add(tagSpacer, make([]byte, store.DiskSector)); err != nil {
+			if _, err := add(layout.TagSpacer, make([]byte, store.DiskSector)); err != nil {
 				return err
 			}
 		}
-		if e.intact[i], err = add(tagRecordCopy, e.record.Bytes()); err != nil {
+		if e.intact[i], err = add(layout.TagRecordCopy, e.record.Bytes()); err != nil {
 			return err
 		}
 	}
@@ -81,7 +83,7 @@ func (ld *loader) discardRecords(test func(*authority.Record) bool) {
 		return test(e.record)
 	})
 	slices.Sort(refs)
-	ld.space.n.disk.remove(removal{refs: slices.Compact(refs)})
+	ld.space.n.disk.remove(history.Removal{Refs: slices.Compact(refs)})
 }
 
 // isLoss reports whether a failed read shows that the disk cannot return an entry.

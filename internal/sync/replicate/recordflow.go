@@ -19,6 +19,8 @@ type recordFlow struct {
 	announce bool
 	// offered is set while the records from next on wait for the other end's answer.
 	offered bool
+	// ask is set while the other end's heads are wanted anew. Only they show which void grants a former member may be told of.
+	ask bool
 	// announced is how many records this end had when it last sent its heads.
 	announced int
 	// keptOut is the first late record from the other end that was not taken, for want of a verdict. Nor is what builds on it.
@@ -107,6 +109,9 @@ func (f *recordFlow) reassess(membership authority.Membership) {
 		if f.heard && c.membership != authority.Member {
 			f.replan(0)
 		}
+		f.ask = c.space.host && c.membership == authority.Member && membership == authority.Former && slices.ContainsFunc(g.Void(), func(id authority.RecordID) bool {
+			return isGrant(g.Record(id)) && !g.Covers(f.known, id)
+		})
 		c.membership, f.removal, f.announce, f.offered = membership, slices.Clone(removal), true, false
 	}
 	if len(f.missing) > 0 {
@@ -186,8 +191,8 @@ func (f *recordFlow) pruneBacklog() {
 func (f *recordFlow) sendHeads() {
 	c := f.channel
 	f.announce, c.ours = false, c.standing()
-	m := &protocol.Heads{Standing: c.ours &^ protocol.Declined, Ask: !f.heard || f.offered}
-	c.ours = m.Standing
+	m := &protocol.Heads{Standing: c.ours &^ protocol.Declined, Ask: !f.heard || f.offered || f.ask}
+	c.ours, f.ask = m.Standing, false
 	if c.membership != authority.Stranger {
 		g := c.space.graph
 		if m.Heads = f.removal; c.membership == authority.Member {
@@ -198,7 +203,9 @@ func (f *recordFlow) sendHeads() {
 		}
 		// Too many can only be a member's doing. The rest are still pushed, as records that the other end seems to lack.
 		m.Heads = m.Heads[:min(len(m.Heads), item.MaxHeads)]
-		m.Landmarks = landmarks(g, m.Heads)
+		if m.Landmarks = landmarks(g, m.Heads); c.parked() { // It says what it need not be sent, and promises nothing.
+			m.Heads, m.BeforeGrants, m.Landmarks = nil, nil, slices.Concat(m.Heads[:min(len(m.Heads), protocol.MaxLandmarks-len(m.Landmarks))], m.Landmarks)
+		}
 	}
 	c.put(m)
 	if len(f.missing) > 0 {
@@ -256,12 +263,13 @@ func (f *recordFlow) onHeads(m *protocol.Heads) {
 			c.link.liveness.observeRoundTrip(s.n.now.Sub(c.opened))
 		}
 		f.replan(0)
-		for _, set := range s.sets[:len(c.compare.sets)] {
+		for _, set := range s.Sets[:len(c.compare.sets)] {
 			c.compare.restart(set)
 		}
 	} else {
 		f.pruneBacklog() // It may have said little at first, taking this node for a stranger.
 	}
+	c.votes.heardHeads = true
 	f.afterHearing()
 }
 
@@ -289,6 +297,7 @@ func (f *recordFlow) afterAgreeing() {
 	c.lease.renewSoon()
 	c.space.pending.recheck()
 	c.space.review.share(c)
+	c.space.late.canvass.ask(c)
 }
 
 // leftToHosts reports whether the other end is a new host, or a relay, that lacks many records, which
@@ -324,7 +333,7 @@ func (f *recordFlow) sendFrame() bool {
 			r = s.graph.At(f.next)
 			f.next++
 		}
-		if c.membership == authority.Member || s.graph.Covers(f.removal, r.ID()) {
+		if (c.membership == authority.Member || s.graph.Covers(f.removal, r.ID())) && !s.outdated.withholds(s, r) {
 			list, size = append(list, r), size+len(r.Bytes())
 		}
 	}

@@ -7,9 +7,12 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/observe"
 )
 
 // Graph calls f with a space's records. It holds the node's lock meanwhile, so f
@@ -84,7 +87,7 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justM
 		s.standing.make()
 	}
 	for _, id := range void {
-		put(&s.late.void, id, true)
+		collect.Put(&s.late.void, id, true)
 	}
 	err := s.applyExcept(records, nil, implied)
 	s.late.void = nil
@@ -167,13 +170,19 @@ func grow(g **authority.Graph, space authority.SpaceID, records []*authority.Rec
 // extend adds records to the space's graph, and does nothing about them. They came on a channel, or with nil did not.
 func (s *space) extend(records []*authority.Record, from *channel, track func(*authority.Record) tracking) (added []*authority.Record, err error) {
 	for i, r := range records {
+		if s.outdated.keepsOut(s, r, from) {
+			if from == nil {
+				err = cmp.Or(err, ErrParked)
+			}
+			continue
+		}
 		how, status := track(r), s.late.statusOf(r, from)
 		if status == keptOut {
 			from.records.keptOut = cmp.Or(from.records.keptOut, r)
 			continue
 		}
 		var lease authority.LeaseSeconds
-		if r.Kind() == authority.KindSetting && s.graph != nil && how != trackNever {
+		if r.Lease() != 0 && s.graph != nil && how != trackNever {
 			how, lease = trackAlways, s.graph.Lease()
 		}
 		one, refusal := grow(&s.graph, s.id, records[i:i+1], status == madeVoid)
@@ -185,7 +194,7 @@ func (s *space) extend(records []*authority.Record, from *channel, track func(*a
 		}
 		added = append(added, r)
 		change := s.voting.note(r)
-		s.tightenings.note(s.graph, r)
+		s.tightenings.Note(s.graph, r)
 		s.routes.rollCall.note(s, r)
 		if status != inForce {
 			s.late.added(r.ID(), status)
@@ -197,7 +206,7 @@ func (s *space) extend(records []*authority.Record, from *channel, track func(*a
 	if errors.Is(err, authority.ErrUnknownRules) {
 		s.problem = err
 	}
-	s.n.bytes += int64(sizeOfRecords(added))
+	s.n.history.Bytes += int64(sizeOfRecords(added))
 	for _, r := range added {
 		if s.expiries.note(r); r.IsCut() {
 			s.lastCut = r.ID()
@@ -227,9 +236,9 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	}
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
-	s.arrivals.settle()
-	s.arrivals.applying++
-	defer func() { s.arrivals.applying-- }()
+	s.Arrivals.Settle()
+	s.Arrivals.Applying++
+	defer func() { s.Arrivals.Applying-- }()
 	tracked, hosts := len(s.pending.list), s.hostsIf(true)
 	var was authority.Prefix
 	if s.graph != nil {
@@ -259,7 +268,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 		s.pending.trackLosses(added)
 	}
 	for _, r := range added {
-		s.arrivals.noteRecord(r, n.disk.last, s.arrivals.leased, from == nil && !implied[r.ID()])
+		s.Arrivals.NoteRecord(r, n.disk.last, s.Arrivals.Leased, from == nil && !implied[r.ID()])
 	}
 	if from != nil {
 		from.records.took(sizeOfRecords(added))
@@ -274,15 +283,15 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	for _, c := range s.channels {
 		c.link.port.Recall()
 	}
-	revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && s.standsBehind(r) })
+	revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && s.StandsBehind(r) })
 	if s.lastCut != lastCut {
 		for _, l := range n.links { // A write outlives its channel.
 			l.port.Recall()
 		}
-		s.keepViews(revoker)
+		s.KeepViews(revoker)
 	}
 	for _, r := range added {
-		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Void: s.graph.IsVoid(r.ID()), Ref: s.storeRecord(r)})
+		n.audit(observe.Audit{Kind: observe.AuditRecord, Space: s.id, Record: r, Void: s.graph.IsVoid(r.ID()), Ref: s.storeRecord(r)})
 	}
 	s.late.follow(s.graph.Len() - len(added))
 	s.reportRecords(added)
@@ -293,10 +302,10 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	}
 	s.pending.takeRosters()
 	if s.lastCut != lastCut {
-		s.afterCut(revoker)
+		s.AfterRevocation(revoker)
 	}
 	if len(newHosts) > 0 {
-		s.reviveSigners()
+		s.ReviveSigners()
 	}
 	s.loader.afterRecords()
 	s.enrolStrangers()
@@ -347,24 +356,25 @@ func (s *space) reassess(origin origin) {
 		s.relay.resign()
 	}
 	s.membership, s.host, s.relaying = g.Membership(self), gate.IsHost(g, self), g.IsRelay(self)
+	s.outdated.follow(s)
 	s.elections.reassess()
 	s.cardChecked = s.cardChecked && s.membership == authority.Member
 	if s.membership == authority.Former && was == authority.Member {
 		s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)
 	}
 	for _, id := range g.Scopes() {
-		s.scope(id)
+		s.Scope(id)
 	}
-	for _, sc := range s.scopes {
+	for _, sc := range s.Scopes {
 		held := s.holds(self, sc)
-		if held && !sc.held && origin == fromPeer {
-			sc.fresh = freshness.Scope{Granted: s.n.now}
+		if held && !sc.Held && origin == fromPeer {
+			sc.Fresh = freshness.Scope{Granted: s.n.now}
 			s.fresh.Expect(s.n.now)
-		} else if held && !sc.held && origin == fromUser && g.Record(sc.record()).Signer() == self {
-			sc.fresh = freshness.Scope{Made: s.n.now}
+		} else if held && !sc.Held && origin == fromUser && g.Record(recordScope(sc)).Signer() == self {
+			sc.Fresh = freshness.Scope{Made: s.n.now}
 		}
-		sc.everReadable = sc.everReadable || g.DeviceLevel(self, sc.id) >= authority.Read
-		sc.setHeld(held)
+		sc.EverReadable = sc.EverReadable || g.DeviceLevel(self, sc.ID) >= authority.Read
+		setHeld(sc, held)
 	}
 	for _, c := range s.channels {
 		betweenHosts := hosted && c.host
@@ -379,17 +389,17 @@ func (s *space) reassess(origin origin) {
 	if origin != fromDisk {
 		s.standing.step()
 		if s.host && !hosted {
-			s.arrivals.dateBack()
+			s.Arrivals.DateBack()
 		}
 	}
 }
 
-// record returns the record that made the scope.
-func (sc *scope) record() authority.RecordID {
-	if sc.id == sc.s.id.Public() {
-		return authority.RecordID(sc.s.id)
+// recordScope returns the record that made the scope.
+func recordScope(sc *history.Scope) authority.RecordID {
+	if sc.ID == spaceOf(sc.Space).id.Public() {
+		return authority.RecordID(spaceOf(sc.Space).id)
 	}
-	return authority.RecordID(sc.id)
+	return authority.RecordID(sc.ID)
 }
 
 // passOnRetirements comes before a space takes an item. Where no lease is needed, this device vouches for all that it had before a cut

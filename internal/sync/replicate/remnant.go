@@ -5,53 +5,27 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
-
-// A remnant is an erased item whose blobs a version in doubt may need. No peer destroys one. It stays in limbo until
-// the doubt ends, or a blind salvage has all its blobs. The copy has no names or keys, and an admin's device trims it later.
-//
-// A host or a writer makes that copy itself. Any other peer offers its remnants to a keeper: a host, or where there are
-// none a writer. One that has lost the scope hears of no erasures, so a keeper that finds a version of its hand-over
-// in doubt says Short, is offered all of the document, and says Gone of each erased item once the copy is on its disk.
 
 // remnants deals with the erased items that the other end of a channel still has.
 type remnants struct{ channel *channel }
 
-// mayNeed reports whether a version in doubt may use the blobs of an erased item, for all that its erasers knew.
-func (d *document) mayNeed(id item.ID) bool {
-	return d.anyUnspared(id, func(*entry) bool { return true })
-}
-
-func (d *document) hasCopyOf(id item.ID) bool {
-	return slices.ContainsFunc(d.copies[id], func(e *entry) bool { return !e.erased })
-}
-
-func (e *entry) isRemnant() bool {
-	return e.erased && e.doc != nil && e.doc.find(e.id) == e && e.blobSize() > 0 && !e.bare() && !e.damaged && e.doc.mayMend(e.id) && !e.doc.hasCopyOf(e.id)
-}
-
-func (d *document) remnants() (list []*entry) {
-	for _, e := range d.scope.erasures.limbo {
-		if e.doc == d && e.isRemnant() {
-			list = append(list, e)
-		}
-	}
-	return list
-}
-
 // orHeld returns the held items among some, and for a keeper's questions and answers the remnants too.
-func (rs *remnants) orHeld(named []item.ID) []*entry {
+func (rs *remnants) orHeld(named []item.ID) []*history.Entry {
 	c := rs.channel
-	list := c.space.entries(named)
+	list := c.space.Entries(named)
 	if len(list) == len(named) {
 		return list
 	}
-	for _, sc := range c.space.scopes {
-		for _, e := range sc.erasures.limbo {
-			if e.isRemnant() && sc.isKeeper(c.link.peer) && slices.Contains(named, e.id) {
+	for _, sc := range c.space.Scopes {
+		for _, e := range sc.Erasures.Limbo {
+			if e.IsRemnant() && sc.IsKeeper(c.link.peer) && slices.Contains(named, e.ID) {
 				list = append(list, e)
 			}
 		}
@@ -59,37 +33,15 @@ func (rs *remnants) orHeld(named []item.ID) []*entry {
 	return list
 }
 
-func (sc *scope) isKeeper(device identity.DeviceID) bool {
-	g := sc.s.graph
-	return g.IsHost(device) || len(g.Hosts()) == 0 && g.DeviceLevel(device, sc.id) >= authority.Write
-}
-
-// seeToRemnants has this node copy them, or else asks keepers to.
-func (d *document) seeToRemnants() {
-	sc := d.scope
-	if sc.vouchLevel() != authority.None {
-		d.announce(SalvageWanted, nil)
-		return
-	}
-	offer := ids(slices.Concat(d.doubted(), d.remnants()))
-	for _, c := range sc.s.channels {
-		if c.mode == protocol.Full && c.usable() && c.shares(sc.main) && sc.isKeeper(c.link.peer) {
-			for batch := range slices.Chunk(offer, protocol.MaxIDs) {
-				c.receipts.ask(protocol.Confirm{Scope: sc.id, IDs: batch})
-			}
-		}
-	}
-}
-
 // CopyRemnants makes a blind salvage of those of a document that writers have had time to see to.
 func (er *Eraser) CopyRemnants(space authority.SpaceID, resource item.ResourceID) error {
 	n := er.node
-	var due []location
+	var due []history.Location
 	n.lock()
-	if d := n.openDocument(space, resource); d != nil && d.scope.vouchLevel() != authority.None {
-		for _, e := range d.remnants() {
-			if slices.ContainsFunc(d.ordersOn(e.id), func(o *order) bool { return n.now.Sub(o.took) >= writersSalvageWithin }) {
-				due = append(due, e.location())
+	if d := n.history.OpenDocument(space, resource); d != nil && d.Scope.VouchLevel() != authority.None {
+		for _, e := range d.Remnants() {
+			if slices.ContainsFunc(d.OrdersOn(e.ID), func(o *history.Order) bool { return n.now.Sub(o.Took) >= history.WritersSalvageWithin }) {
+				due = append(due, e.Location())
 			}
 		}
 	}
@@ -97,11 +49,11 @@ func (er *Eraser) CopyRemnants(space authority.SpaceID, resource item.ResourceID
 	for _, at := range due {
 		it, blobs, err := n.Reader.read(at)
 		n.lock()
-		switch e := at.entry; {
-		case !e.isRemnant(): // Nor is one that the disk has lost.
+		switch e := at.Entry; {
+		case !e.IsRemnant(): // Nor is one that the disk has lost.
 			err = nil
 		case err == nil:
-			err = e.doc.copyBlind(it, blobs)
+			err = e.Doc.CopyBlind(it, blobs)
 		}
 		n.unlock()
 		if err != nil {
@@ -111,33 +63,19 @@ func (er *Eraser) CopyRemnants(space authority.SpaceID, resource item.ResourceID
 	return nil
 }
 
-func (d *document) copyBlind(of *item.Item, blobs []byte) (err error) {
-	sc := d.scope
-	body := item.BlindCopy(of, ids(d.doubted()))
-	if body.Stamp, err = sc.stamp(sc.vouchLevel()); err != nil {
-		return err
-	}
-	it, err := item.Sign(sc.s.n.cfg.Device, body)
-	if err != nil {
-		return err
-	}
-	defer sc.s.n.disk.wantSync()
-	return sc.s.publish(it, blobs, len(blobs) > item.TargetPayload)
-}
-
 // askFor comes before any answer about a version, so that the other end does not let go of the scope on that.
-func (rs *remnants) askFor(e *entry) {
+func (rs *remnants) askFor(e *history.Entry) {
 	c := rs.channel
-	if sc := e.scope; e.kind == item.Version && !c.shares(sc.main) && sc.isKeeper(c.link.n.self) && len(e.doc.doubted()) > 0 {
-		c.send(controlLane, &protocol.Receipt{Copies: protocol.Short, IDs: []item.ID{e.id}})
+	if sc := e.Scope; e.Kind == item.Version && !c.shares(sc.Main) && sc.IsKeeper(c.link.n.self) && len(e.Doc.Doubted()) > 0 {
+		c.send(controlLane, &protocol.Receipt{Copies: protocol.Short, IDs: []item.ID{e.ID}})
 	}
 }
 
 // keepsBlobsOf reports whether this node is a keeper, and an item that it is offered a remnant or the original of a copy.
 func (rs *remnants) keepsBlobsOf(it *item.Item) bool {
 	c := rs.channel
-	d := c.space.documents[it.Resource]
-	return d != nil && len(it.Blobs) > 0 && d.scope.id == it.Scope && d.mayNeed(it.ID) && d.scope.condemns(it) && d.scope.isKeeper(c.link.n.self)
+	d := c.space.Documents[it.Resource]
+	return d != nil && len(it.Blobs) > 0 && d.Scope.ID == it.Scope && d.MayNeed(it.ID) && d.Scope.Condemns(it) && d.Scope.IsKeeper(c.link.n.self)
 }
 
 // wants reports whether to copy an erased item that has come. What a comparison brings is not copied:
@@ -147,15 +85,15 @@ func (rs *remnants) wants(m *protocol.Item) bool {
 	if m.Flags&protocol.Bare != 0 || !rs.keepsBlobsOf(m.Item) {
 		return false
 	}
-	d := c.space.documents[m.Item.Resource]
-	return !d.hasCopyOf(m.Item.ID) && (m.Flags&protocol.Repair == 0 || !c.shares(d.scope.main))
+	d := c.space.Documents[m.Item.Resource]
+	return !d.HasCopyOf(m.Item.ID) && (m.Flags&protocol.Repair == 0 || !c.shares(d.Scope.Main))
 }
 
 // awaits reports whether the other end must keep an erased item for now.
 func (rs *remnants) awaits(it *item.Item) bool {
 	c := rs.channel
-	durable := func(e *entry) bool { return !e.erased && e.ref <= c.link.n.disk.durable }
-	return rs.keepsBlobsOf(it) && !slices.ContainsFunc(c.space.documents[it.Resource].copies[it.ID], durable)
+	durable := func(e *history.Entry) bool { return !e.Erased && e.Ref <= c.link.n.disk.durable }
+	return rs.keepsBlobsOf(it) && !slices.ContainsFunc(c.space.Documents[it.Resource].Copies[it.ID], durable)
 }
 
 // salvage copies the blobs of a verified item. A sender that hands over hears that it may let go once the copy is
@@ -163,49 +101,45 @@ func (rs *remnants) awaits(it *item.Item) bool {
 func (rs *remnants) salvage(m *protocol.Item) error {
 	c := rs.channel
 	s := c.space
-	d := s.documents[m.Item.Resource]
-	if !c.shares(d.scope.main) && !c.delivery().fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.space.rations.mayHandOver(c, sizeOf(m)) {
+	d := s.Documents[m.Item.Resource]
+	if !c.shares(d.Scope.Main) && !c.delivery().fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.space.rations.mayHandOver(c, sizeOf(m)) {
 		return errOverBudget
 	}
-	if d.copyBlind(m.Item, m.Payload) != nil {
+	if d.CopyBlind(m.Item, m.Payload) != nil {
 		s.n.stats.Refused++
-	} else if copies := d.copies[m.Item.ID]; len(copies) > 0 && !c.shares(d.scope.main) && d.erasedForGood(m.Item) {
+	} else if copies := d.Copies[m.Item.ID]; len(copies) > 0 && !c.shares(d.Scope.Main) && d.ErasedForGood(m.Item) {
 		c.receipts.oweGone(m.Item.ID, copies[len(copies)-1])
 	}
 	return nil
 }
 
-func (d *document) erasedForGood(it *item.Item) bool {
-	return slices.ContainsFunc(d.ordersOn(it.ID), func(o *order) bool { return o.stage >= enacted && o.reaches(it.Author) })
-}
-
 // offerWhole adds all of a document to the hand-over, for a host that has said Short.
-func (h *handOver) offerWhole(d *document, host identity.DeviceID) {
+func (h *handOver) offerWhole(d *history.Document, host identity.DeviceID) {
 	if h == nil || d == nil || slices.Contains(h.short[d], host) {
 		return
 	}
-	d.recall()
-	put(&h.short, d, append(h.short[d], host))
-	for _, e := range slices.Concat(d.versions, d.blobs.parts, d.remnants()) {
+	d.Recall()
+	collect.Put(&h.short, d, append(h.short[d], host))
+	for _, e := range slices.Concat(d.Versions, d.Blobs.Parts, d.Remnants()) {
 		delete(h.known, e)
 	}
-	h.tips = h.owed(d.scope)
-	h.retry.start(d.scope.s, 0)
+	h.tips = h.owed(d.Scope)
+	h.retry.Start(spaceOf(d.Scope.Space).wakeIn(0))
 }
 
 // owed returns the tips, and all of the documents that a host is short of.
-func (h *handOver) owed(sc *scope) []*entry {
-	list := slices.DeleteFunc(sc.tips(), func(e *entry) bool { return h.short[e.doc] != nil })
-	for _, e := range slices.Concat(sc.entries, sc.erasures.limbo) {
+func (h *handOver) owed(sc *history.Scope) []*history.Entry {
+	list := slices.DeleteFunc(sc.Tips(), func(e *history.Entry) bool { return h.short[e.Doc] != nil })
+	for _, e := range slices.Concat(sc.Entries, sc.Erasures.Limbo) {
 		// Borrowed blobs on which no receipt rests, and which are only a part, would keep erased text and mend nothing.
-		if h.short[e.doc] != nil && !e.beyondHandOver() && (!e.droppable() || e.doc.blobs.absent == 0) {
+		if h.short[e.Doc] != nil && !e.BeyondHandOver() && (!e.Droppable() || e.Doc.Blobs.Absent == 0) {
 			list = append(list, e)
 		}
 	}
 	if h.byHost {
-		return append(sc.besidesDocuments(), list...)
+		return append(sc.BesidesDocuments(), list...)
 	}
-	return append(sc.unsavedTrust(), list...)
+	return append(sc.UnsavedTrust(), list...)
 }
 
 // isShort reports whether a host has said Short of any document.
@@ -219,13 +153,13 @@ func (h *handOver) isShort(host identity.DeviceID) bool {
 }
 
 // gone counts a holder's word that an item need not be kept, unless another in reach has asked for it.
-func (h *handOver) gone(e *entry, by *channel) {
+func (h *handOver) gone(e *history.Entry, by *channel) {
 	if h == nil {
 		return
 	}
 	s := by.space
 	asked := func(c *channel) bool {
-		return slices.Contains(h.short[e.doc], c.link.peer) && c.usable() && s.holds(c.link.peer, e.scope)
+		return slices.Contains(h.short[e.Doc], c.link.peer) && c.usable() && s.holds(c.link.peer, e.Scope)
 	}
 	if asked(by) || !slices.ContainsFunc(s.channels, asked) {
 		h.confirmed(e, by, protocol.Twice|protocol.OnMost)
@@ -235,27 +169,27 @@ func (h *handOver) gone(e *entry, by *channel) {
 // refusesErased reports whether an item has been erased. A peer that is handing over hears that it need not keep it.
 func (rs *remnants) refusesErased(m *protocol.Item) bool {
 	c := rs.channel
-	sc := c.space.byScope[m.Item.Scope]
-	if !sc.condemns(m.Item) {
+	sc := c.space.ByScope[m.Item.Scope]
+	if !sc.Condemns(m.Item) {
 		return false
 	}
 	if m.Item.Kind == item.Erased { // It may have come before an order that it names.
-		c.delivery().fetchAgain(sc.main, retryEvery)
+		c.delivery().fetchAgain(sc.Main, pace.RetryEvery)
 	}
 	g := c.space.graph
-	d := cmp.Or(c.space.documents[m.Item.Resource], &document{scope: sc})
-	if c.host || len(g.Hosts()) == 0 && g.DeviceLevel(c.link.peer, sc.id) == authority.Admin {
-		orders := d.ordersOn(m.Item.ID)
-		if slices.ContainsFunc(orders, func(o *order) bool { return o.entry.archived && o.mayLapse() }) {
-			d.thaw()
-			orders = d.ordersOn(m.Item.ID)
+	d := cmp.Or(c.space.Documents[m.Item.Resource], &history.Document{Scope: sc})
+	if c.host || len(g.Hosts()) == 0 && g.DeviceLevel(c.link.peer, sc.ID) == authority.Admin {
+		orders := d.OrdersOn(m.Item.ID)
+		if slices.ContainsFunc(orders, func(o *history.Order) bool { return o.Entry.Archived && o.MayLapse() }) {
+			d.Thaw()
+			orders = d.OrdersOn(m.Item.ID)
 		}
 		for _, o := range orders {
-			o.lapse()
+			o.Lapse()
 		}
-		return sc.condemns(m.Item)
+		return sc.Condemns(m.Item)
 	}
-	if !c.shares(sc.main) && !rs.awaits(m.Item) && d.erasedForGood(m.Item) {
+	if !c.shares(sc.Main) && !rs.awaits(m.Item) && d.ErasedForGood(m.Item) {
 		c.send(controlLane, &protocol.Receipt{Copies: protocol.Gone, IDs: []item.ID{m.Item.ID}})
 	}
 	return true

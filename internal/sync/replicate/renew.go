@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/sync/clocks"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -50,7 +52,7 @@ func (cl *channelLease) renewsEvery() time.Duration {
 	case s == nil || s.graph == nil || c.admission.strange() || !c.matters():
 		return 0
 	case s.fresh.Proving():
-		return retryEvery
+		return pace.RetryEvery
 	case s.membership != authority.Member:
 		return 0
 	case s.host, c.feed.feedsRelay():
@@ -88,11 +90,21 @@ func (r *renewal) askWithin(within time.Duration) {
 	}
 }
 
-// tick lets a routine renewal go with a ping, if one comes in time.
+// tick lets a routine renewal go with a beat or a ping, if one comes in time. A device that only listens sends neither.
 func (r *renewal) tick() {
-	if r.link.n.reached(r.dueAt) && !r.wanted {
+	l := r.link
+	switch now := l.n.now; {
+	case !l.n.reached(r.dueAt):
+	case !r.wanted:
 		r.askWithin(min(pingAfter+tickEvery, r.dueAt.Sub(r.answeredAt)/2))
+	case l.heart.listener.Expects(now) && !l.heart.sender.Beating(now):
+		r.askWithin(0)
 	}
+}
+
+// unanswered reports whether the last question is late in being answered. Beats may still come over a link that has failed the other way.
+func (r *renewal) unanswered() bool {
+	return !r.askedAt.IsZero() && r.link.n.now.Sub(r.askedAt) >= r.link.liveness.answerTime(minPingWait)
 }
 
 func (r *renewal) collect() {
@@ -105,7 +117,9 @@ func (r *renewal) collect() {
 	if r.owed {
 		r.owed = false
 		l.port.Offer(0, r.renewed())
+		l.heart.sender.Answered(l.n.now)
 	}
+	l.heart.collect()
 }
 
 func (r *renewal) onRenew(m *protocol.Renew) {
@@ -160,9 +174,11 @@ func (cl *channelLease) answer() protocol.Renewal {
 
 func (r *renewal) onRenewed(m *protocol.Renewed) {
 	if m.Ask != r.ask || r.askedAt.IsZero() {
+		r.link.heart.listener.Forget()
 		return
 	}
 	r.answeredAt, r.askedAt = r.askedAt, time.Time{}
+	r.link.liveness.onAnswer(r.answeredAt)
 	except := make(map[protocol.Channel]protocol.Renewal, len(m.Except))
 	for _, x := range m.Except {
 		except[x.Channel] = x.Renewal
@@ -173,7 +189,7 @@ func (r *renewal) onRenewed(m *protocol.Renewed) {
 			r.clock = n.clocks.compared[r.link.peer].Next(m.Run)
 		}
 		r.clock.Add(r.askedByClock, time.Unix(0, m.Clock), n.clock())
-		put(&n.clocks.compared, r.link.peer, r.clock)
+		collect.Put(&n.clocks.compared, r.link.peer, r.clock)
 		n.proofs.Meet(r.link.peer, m.Run, n.now)
 	}
 	for _, c := range channels {
@@ -189,7 +205,7 @@ func (r *renewal) onRenewed(m *protocol.Renewed) {
 			if !c.space.standing.told.serves {
 				every = min(every, pingAfter)
 			}
-			r.dueAt = earlier(r.dueAt, r.answeredAt.Add(every))
+			r.dueAt = pace.Earlier(r.dueAt, r.answeredAt.Add(every))
 		}
 	}
 	if r.wanted {
@@ -206,11 +222,11 @@ func (cl *channelLease) take(answer protocol.Renewal, askedAt time.Time) {
 			cl.leased = askedAt.Add(-age)
 		}
 	}
-	c.space.standing.step()
+	c.space.standing.renew()
 	c.exchangeRunKeys()
 	if !c.space.host {
-		c.space.arrivals.dateBack()
+		c.space.Arrivals.DateBack()
 	}
-	c.space.arrivals.settle()
-	c.space.evidence.afterRenewal()
+	c.space.Arrivals.Settle()
+	c.space.Evidence.AfterRenewal()
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/observe"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/votes"
@@ -39,11 +41,11 @@ func (rv *review) decline(ids []authority.RecordID) {
 		return
 	}
 	rv.declined = append(rv.declined, ids...)
-	s.n.disk.remember(stateMark(tagDismissed, s.id, ids))
+	s.n.disk.remember(layout.StateMark(layout.TagDismissed, s.id, ids))
 	for _, c := range s.channels {
 		rv.share(c)
 	}
-	s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
+	s.n.emit(observe.Event{Kind: observe.FreshnessChanged, Space: s.id})
 }
 
 // trusts reports whether the other end is a host or an admin.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -21,7 +22,7 @@ type room struct {
 	wanted int
 	// overdrawnFrom is what the space held when an erasure first took more than fits, or zero.
 	overdrawnFrom int64
-	// unwelcome is set while the operator refuses one of the space's owners. Nothing fits then, and no public copy is served.
+	// unwelcome is set while the operator refuses the space or one of its owners. Nothing fits then, and no public copy is served.
 	unwelcome bool
 }
 
@@ -31,7 +32,7 @@ func (r *room) short() bool { return !r.checkAt.IsZero() }
 func (r *room) fits(size int) bool {
 	s := r.space
 	cfg, more := &s.n.cfg, int64(size)
-	return !r.unwelcome && (cfg.Quota == 0 || s.n.bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.bytes+more <= cfg.SpaceQuota) && s.n.leavesHeadroom(more, false)
+	return !r.unwelcome && (cfg.Quota == 0 || s.n.history.Bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.Bytes+more <= cfg.SpaceQuota) && s.n.leavesHeadroom(more, false)
 }
 
 // takes is fits for a given item. An erasure makes room, but a host must first store its salvage, and the versions that this is for.
@@ -45,21 +46,21 @@ func (r *room) takes(m *protocol.Item, from *channel) bool {
 		return true
 	}
 	isSalvage := func(of *item.Item) bool { return of.Kind == item.Salvage && !of.Blind() && of.Resource == it.Resource }
-	awaits := func(pi *parkedItem) bool { return !pi.gone && isSalvage(pi.message.Item) }
-	if from == nil || !s.host || !isSalvage(it) && !slices.ContainsFunc(s.parked.list, awaits) {
+	awaits := func(pi *parkedItem) bool { return !pi.Gone() && isSalvage(pi.Message.Item) }
+	if from == nil || !s.host || !isSalvage(it) && !slices.ContainsFunc(s.parked.lot.All(), awaits) {
 		return false
 	}
-	r.overdrawnFrom = cmp.Or(r.overdrawnFrom, s.bytes)
-	return s.bytes+more <= r.overdrawnFrom+headroom && s.n.leavesHeadroom(more, true)
+	r.overdrawnFrom = cmp.Or(r.overdrawnFrom, s.Bytes)
+	return s.Bytes+more <= r.overdrawnFrom+headroom && s.n.leavesHeadroom(more, true)
 }
 
 // goesToFull reports whether an item is sent to a peer that has no room.
 func (o *outgoing) goesToFull(c *channel) bool {
 	e := o.entry
-	mayNeed := func(x *order) bool {
-		return x.Extent == item.Listed && (x.stage == hidden || slices.Contains(x.Spared, e.id))
+	mayNeed := func(x *history.Order) bool {
+		return x.Extent == item.Listed && (x.Stage == history.Hidden || slices.Contains(x.Spared, e.ID))
 	}
-	return e != nil && (e.kind.Essential() || c.host && e.doc != nil && (e.kind == item.Salvage || slices.ContainsFunc(e.doc.orders, mayNeed)))
+	return e != nil && (e.Kind.Essential() || c.host && e.Doc != nil && (e.Kind == item.Salvage || slices.ContainsFunc(e.Doc.Orders, mayNeed)))
 }
 
 // A community peer leaves headroom bytes of its disk free, or one part in headroomShare of what it could use if that is less.
@@ -78,7 +79,7 @@ func (n *Node) leavesHeadroom(more int64, overdraws bool) bool {
 	if !known {
 		return true
 	}
-	spare := free - min(headroom, (n.bytes+free)/headroomShare)
+	spare := free - min(headroom, (n.history.Bytes+free)/headroomShare)
 	n.cfg.Store.LimitReserve(max(spare/4, leastReserved)) // What the store has reserved does not show as free.
 	if overdraws {
 		spare += (free - spare) * 3 / 4
@@ -110,8 +111,8 @@ func (r *room) tick() {
 		return
 	}
 	*r = room{space: s}
-	for _, sc := range s.scopes {
-		sc.fresh.Refused = false
+	for _, sc := range s.Scopes {
+		sc.Fresh.Refused = false
 	}
 	for _, c := range s.channels {
 		c.compare.restartAll()
@@ -127,7 +128,7 @@ func (n *Node) SetQuota(total, perSpace int64) {
 	n.cfg.Quota, n.cfg.SpaceQuota = total, perSpace
 }
 
-var errUnwelcome = errors.New("this peer's operator refuses one of the space's owners, so it takes no writes and serves no public copies")
+var errUnwelcome = errors.New("this peer's operator refuses the space or one of its owners, so it takes no writes and serves no public copies")
 
 // SetRefused changes the people whose spaces are unwelcome on this community peer. It returns once that is in force.
 func (n *Node) SetRefused(owners []identity.PersonID) {
@@ -139,10 +140,20 @@ func (n *Node) SetRefused(owners []identity.PersonID) {
 	}
 }
 
-// reassess follows a change of the space's owners, or of those who are refused.
+// SetDropped changes the single spaces and public documents that are unwelcome. It returns once that is in force.
+func (n *Node) SetDropped(ids map[[32]byte]bool) {
+	n.lock()
+	defer n.unlock()
+	n.cfg.Dropped = ids
+	for _, s := range n.spaces {
+		s.room.reassess()
+	}
+}
+
+// reassess follows a change of the space's owners, or of what is refused.
 func (r *room) reassess() {
 	s, refused := r.space, r.space.n.cfg.Refused
-	r.unwelcome = len(refused) > 0 && s.n.cfg.Community && s.graph != nil &&
+	r.unwelcome = s.n.cfg.Dropped[s.id] || len(refused) > 0 && s.n.cfg.Community && s.graph != nil &&
 		slices.ContainsFunc(s.graph.Owners(), func(owner identity.PersonID) bool { return slices.Contains(refused, owner) })
 	if r.unwelcome && !r.short() {
 		r.refuse(0)

@@ -9,8 +9,11 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/tree"
 )
@@ -27,6 +30,9 @@ type routes struct {
 	mark       awaitedMark
 	// failedOverAt is when it last left a primary that had failed.
 	failedOverAt time.Time
+	// usedAt is when the space last got an item or a question. abiding is set while it keeps a primary that has stalled, for want of either.
+	usedAt  time.Time
+	abiding bool
 	// fedAt is when a carrier was last seen to send content.
 	fedAt time.Time
 	// lullAt is when the pulse of live versions will have stopped, or zero, and beatAt is when the last one came.
@@ -45,12 +51,9 @@ type routes struct {
 	// guests are peers that a Fetch is waiting on.
 	guests []identity.DeviceID
 	// members caches the live devices that are not hosts, in the order that everyone ranks them.
-	members []identity.DeviceID
-	// amongColleagues is set while it has turned to them.
-	amongColleagues bool
-	branch          branch
-	lingerUntil     time.Time
-	rollCall        rollCall
+	members     []identity.DeviceID
+	lingerUntil time.Time
+	rollCall    rollCall
 	// wrote is set once this node has written a version since it started.
 	wrote bool
 }
@@ -68,7 +71,7 @@ const (
 func (s *space) reroute() { s.routes.chooseAt(s.n.now) }
 
 func (rt *routes) chooseAt(t time.Time) {
-	rt.at = earlier(rt.at, t)
+	rt.at = pace.Earlier(rt.at, t)
 	rt.space.wakeAt(t)
 }
 
@@ -87,9 +90,11 @@ func (rt *routes) choose() {
 	}
 	rt.hopeful = false
 	defer s.restep()
-	handingOver := slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.handOver != nil })
+	handingOver := slices.ContainsFunc(s.Scopes, func(sc *history.Scope) bool { return workOf(sc).handOver != nil })
 	switch {
 	case s.problem != nil, s.relaying && !handingOver:
+	case s.outdated.parked:
+		s.outdated.listen(rt)
 	case s.host:
 		rt.primary = nil
 		for _, host := range s.graph.Hosts() {
@@ -126,11 +131,11 @@ func (rt *routes) choose() {
 		if s.membership == authority.Former && s.n.now.Before(rt.lingerUntil) {
 			rt.chooseAt(rt.lingerUntil)
 		}
-		if rt.amongColleagues = !rt.toHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community; rt.amongColleagues {
+		if !rt.toHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community {
 			rt.toMembers()
-			s.evidence.callRemovers()
+			callRemovers(&s.Evidence)
 		} else {
-			rt.branch.parents, rt.branch.choosyUntil = nil, time.Time{}
+			s.swarm.linger()
 		}
 		rt.toCarrier()
 		rt.toConfirmedHosts()
@@ -275,7 +280,7 @@ func (rt *routes) toHosts() bool {
 	switch {
 	case rt.consults():
 		need = len(candidates)
-	case s.membership == authority.Former && s.bytes == 0 && !s.needed():
+	case s.membership == authority.Former && s.Bytes == 0 && !s.needed():
 		need = 1 // It only listens for a new grant.
 	case s.graph != nil && s.graph.IsOwner(s.n.self):
 		need = len(candidates) // An owner seeds every host, and is its witness.
@@ -335,13 +340,13 @@ func (c *channel) narrow() bool { return c != nil && c.theirs&protocol.Narrow !=
 func (rt *routes) choosePrimary(best *channel, good, all []*channel, hope bool) {
 	s := rt.space
 	old := rt.primary
-	if !slices.Contains(all, old) {
+	if rt.abiding = false; !slices.Contains(all, old) {
 		rt.primary = nil
 	}
 	switch {
 	case slices.Contains(good, old):
 		if best != old && best.serves() {
-			if at := later(best.link.liveness.wellSince, best.opened).Add(rt.returnAfter()); !s.n.reached(at) {
+			if at := pace.Later(best.link.liveness.wellSince, best.opened).Add(rt.returnAfter()); !s.n.reached(at) {
 				rt.chooseAt(at)
 			} else if best.link.liveness.justAnswered() {
 				rt.primary = best
@@ -350,6 +355,9 @@ func (rt *routes) choosePrimary(best *channel, good, all []*channel, hope bool) 
 				rt.chooseAt(s.n.now.Add(best.link.liveness.answerTime(minPingWait)))
 			}
 		}
+	case rt.primary != nil && len(good) > 0 && old.link.liveness.stalled && rt.idle():
+		rt.abiding = true
+		rt.chooseAt(old.link.liveness.wellSince.Add(deadAfter))
 	case old != nil && old != best && len(good) > 0:
 		rt.primary, rt.failedOverAt = good[0], s.n.now
 		s.n.stats.Failovers++
@@ -366,6 +374,21 @@ func (rt *routes) choosePrimary(best *channel, good, all []*channel, hope bool) 
 	}
 }
 
+// idle reports whether nobody is waiting for the primary. One that is only late is then kept for as long as a link may be silent, since to leave it and return
+// would cost two comparisons in every space. Meanwhile the standby brings records, and names what is new.
+func (rt *routes) idle() bool {
+	s := rt.space
+	return s.n.now.Sub(rt.primary.link.liveness.wellSince) < deadAfter && s.n.now.Sub(rt.usedAt) >= returnAfter &&
+		len(s.outbox.list) == 0 && !s.needed() && rt.primary.compare.settled()
+}
+
+// use follows an item or a question.
+func (rt *routes) use() {
+	if rt.usedAt = rt.space.n.now; rt.abiding {
+		rt.space.reroute()
+	}
+}
+
 // returnAfter is how long a preferred host must be well before this device goes back to it. While writes are coming,
 // a crowd goes one by one, since each may need a carrier, and its new host serves it until then.
 func (rt *routes) returnAfter() time.Duration {
@@ -376,46 +399,38 @@ func (rt *routes) returnAfter() time.Duration {
 	return returnAfter + returnSpread*time.Duration(rt.space.n.self[0])/256
 }
 
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
-}
-
 // toMembers keeps each scope in step with the first few of its holders that
 // answer. Everyone goes down the same list, so those who can reach each other meet.
-// The scope's writers come first, since a reader's receipt may not save a write. In a busy space, only those who find no parent in the tree do so.
+// The scope's writers come first, since a reader's receipt may not save a write. The devices of a large space form a swarm instead.
 func (rt *routes) toMembers() {
 	s := rt.space
 	if rt.members == nil {
-		rt.branch.order = nil
+		s.swarm.order = nil
 		rt.members = rt.ranked(slices.DeleteFunc(slices.Clone(s.graph.Members()), func(d identity.DeviceID) bool {
 			return d == s.n.self || gate.IsHost(s.graph, d)
 		}))
 	}
-	members := s.asking.neighbours.announcedFirst(s, rt.members)
-	inTree, need := rt.branch.climb(s), directPeers
-	if rt.branch.needed(s) {
-		need = 1
+	defer rt.rollCall.call(rt)
+	if s.swarm.large() {
+		s.swarm.call()
+		return
 	}
-	for _, sc := range s.scopes {
-		if !sc.held && sc.handOver == nil || slices.Contains(inTree, sc) {
+	for _, sc := range s.Scopes {
+		if !sc.Held && workOf(sc).handOver == nil {
 			continue
 		}
 		var count [up + 1]int
 		for _, writers := range [...]bool{true, false} {
-			for _, member := range members {
-				if count[up] >= need || count[hopeful] >= directDials || count[down] >= directReach {
+			for _, member := range rt.members {
+				if count[up] >= directPeers {
 					break
 				}
-				if writers == (s.graph.DeviceLevel(member, sc.id) >= authority.Write) && s.holds(member, sc) {
+				if writers == (s.graph.DeviceLevel(member, sc.ID) >= authority.Write) && s.holds(member, sc) {
 					count[rt.join(member, protocol.Full, otherBackoff)]++
 				}
 			}
 		}
 	}
-	rt.rollCall.call(rt)
 }
 
 // toConfirmedHosts keeps trying the hosts that this node knew, while it has only the word of others that they were replaced,
@@ -458,7 +473,7 @@ func (rt *routes) connect(peer identity.DeviceID, ceiling time.Duration) *remote
 	if r.link != nil {
 		return r
 	}
-	if r.waiting = append(remove(r.waiting, s), s); r.dialing {
+	if r.waiting = append(collect.Remove(r.waiting, s), s); r.dialing {
 		return r
 	}
 	if retryAt := n.dialer.retryAt(r, ceiling); r.failures > 0 && n.now.Before(retryAt) {

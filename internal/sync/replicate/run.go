@@ -44,11 +44,16 @@ func (n *Node) Run(ctx context.Context) {
 	n.timer = timer
 	n.unlock()
 	for ctx.Err() == nil {
-		n.Tick()
-		for _, d := range n.Dials() {
+		n.lock()
+		n.tick()
+		dials, sweep, owed := n.dialer.take(), n.disk.wantsSweep(n.now), n.pumps.takeOwed()
+		if n.unlock(); owed {
+			n.pumps.help()
+		}
+		for _, d := range dials {
 			group.Go(func() { n.runDial(ctx, d) })
 		}
-		if n.disk.sweepWanted() && sweeping.TryLock() {
+		if sweep && sweeping.TryLock() {
 			group.Go(func() {
 				defer sweeping.Unlock()
 				for n.Sweep(); ctx.Err() == nil && n.disk.sweepWanted(); {
@@ -94,37 +99,36 @@ func (n *Node) runDial(ctx context.Context, d Dial) {
 func (n *Node) Serve(port *gate.Port) { n.Attach(port, false).run() }
 
 func (l *Link) run() {
-	ctx, cancel := context.WithCancel(context.Background())
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		defer cancel()
-		for range l.pumpNow {
-			for more := true; more; {
-				var err error
-				if more, err = l.Pump(); err != nil {
-					l.Close()
-					return
-				}
-			}
-		}
-	})
-	err := l.readAll(ctx)
+	open, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	stop := l.pumpNow.serve(cancel)
+	err := l.readAll(open)
 	l.Close()
-	l.pumpNow.Ring()
-	writer.Wait()
+	stop()
 	if !errors.Is(err, io.EOF) {
 		l.n.cfg.Log.Debug("a connection ended", "error", err)
 	}
 }
 
-// readAll handles frames until the connection fails. Live writes are handled on
-// the spot. Bulk items go through a pipeline, which lets live writes pass.
-func (l *Link) readAll(ctx context.Context) error {
-	bulk := pipeline{link: l}
-	defer bulk.close()
+// linkReader is the state of the goroutine that reads a link.
+type linkReader struct {
+	link *Link
+	// open ends with the link.
+	open context.Context
+	bulk pipeline
 	// Everything but an item can cost much more to answer than to ask. Such questions get a
 	// quarter of a core from each connection, which the limiter counts in microseconds.
-	effort := rate.NewLimiter(250_000, 5_000_000)
+	effort *rate.Limiter
+	// owesRound is set while what it has read has left links something to send, and stored while it may have added to the store.
+	owesRound, stored bool
+}
+
+// readAll handles frames until the connection fails. Live writes are handled on
+// the spot. Bulk items go through a pipeline, which lets live writes pass.
+func (l *Link) readAll(open context.Context) error {
+	r := linkReader{link: l, open: open, bulk: pipeline{link: l}, effort: rate.NewLimiter(250_000, 5_000_000)}
+	defer r.bulk.close()
+	defer r.pump()
 	for {
 		frame, err := l.port.ReadFrame()
 		if err != nil {
@@ -139,17 +143,24 @@ func (l *Link) readAll(ctx context.Context) error {
 			if it, isItem := one.(*protocol.Item); isItem {
 				bytes = sizeOf(it)
 			}
-			if err := l.read(ctx, &bulk, effort, arrived{number, one, bytes}); err != nil {
+			if err := r.read(arrived{number, one, bytes}); err != nil {
+				return err
+			}
+			if one == m && l.port.AtHand() {
+				continue // One write can answer both.
+			}
+			if err := r.pause(); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// read deals with one message, and waits until the link may bring the next.
-func (l *Link) read(ctx context.Context, bulk *pipeline, effort *rate.Limiter, a arrived) (err error) {
-	number, m := a.number, a.message
+// read deals with one message.
+func (r *linkReader) read(a arrived) error {
+	l, m := r.link, a.message
 	it, isItem := m.(*protocol.Item)
+	_, isPiece := m.(*protocol.Piece)
 	_, isEnd := m.(*protocol.Compared)
 	_, isPreview := m.(*protocol.Preview)
 	var history *item.Item // taken now, since the pipeline changes the message
@@ -158,22 +169,61 @@ func (l *Link) read(ctx context.Context, bulk *pipeline, effort *rate.Limiter, a
 	}
 	var spent time.Duration
 	if isEnd || isPreview || (isItem && it.Flags&protocol.Bulk != 0) {
-		bulk.add(a)
-	} else if spent, err = l.receive(number, m); err != nil {
-		return err
-	}
-	if history != nil {
-		l.n.archiver.await(ctx, history)
-	}
-	if _, isPiece := m.(*protocol.Piece); isItem || isPiece {
-		// A full disk refuses items by itself, so only the wait matters here.
-		if l.n.Throttle(ctx) != nil && ctx.Err() != nil {
-			return ctx.Err()
-		}
-	} else if spent > 100*time.Microsecond {
-		if err := effort.WaitN(ctx, int(min(spent, time.Second).Microseconds())); err != nil {
+		r.pump()
+		r.bulk.add(a)
+	} else {
+		var err error
+		if spent, err = r.receive(a); err != nil {
 			return err
 		}
 	}
+	if history != nil {
+		r.pump()
+		l.n.awaitArchiver(r.open, history)
+	}
+	if isItem || isPiece {
+		r.stored = true
+	} else if spent > 100*time.Microsecond {
+		r.pump()
+		return r.effort.WaitN(r.open, int(min(spent, time.Second).Microseconds()))
+	}
 	return nil
+}
+
+// receive returns the time that a message took, but for the last wait for the lock, which is others' doing.
+// One that brings new records counts for nothing: like items, those are no questions, and have a ration of their own.
+func (r *linkReader) receive(a arrived) (spent time.Duration, err error) {
+	l, start := r.link, time.Now()
+	step, err := l.prepare(a.number, a.message)
+	if spent = time.Since(start); step == nil || err != nil {
+		return spent, err
+	}
+	err = l.finish(func() error {
+		start := time.Now()
+		err := step()
+		if spent += time.Since(start); l.broughtRecords {
+			spent, l.broughtRecords = 0, false
+		}
+		r.owesRound = l.n.pumps.takeOwed() || r.owesRound
+		return err
+	})
+	return spent, err
+}
+
+// pump sends what the messages so far have called for. It goes before every wait.
+func (r *linkReader) pump() {
+	if r.owesRound {
+		r.owesRound = false
+		r.link.n.pumps.help()
+	}
+}
+
+// pause waits until the link may bring more.
+func (r *linkReader) pause() error {
+	if r.pump(); !r.stored {
+		return nil
+	}
+	r.stored = false
+	_ = r.link.n.Throttle(r.open) // A full disk refuses items by itself, so only the wait matters here.
+	return r.open.Err()
 }

@@ -4,8 +4,11 @@ import (
 	"maps"
 	"slices"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/layout"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 )
@@ -40,17 +43,17 @@ type runKeyExchange struct {
 }
 
 func (c *channel) runKeys() *runKeyExchange {
-	keys := &c.space.evidence.runKeys
+	keys := &c.space.runKeys
 	if keys.exchanges[c] == nil {
 		maps.DeleteFunc(keys.exchanges, func(old *channel, _ *runKeyExchange) bool { return old.closed })
-		put(&keys.exchanges, c, &runKeyExchange{})
+		collect.Put(&keys.exchanges, c, &runKeyExchange{})
 	}
 	return keys.exchanges[c]
 }
 
 // runKey returns this node's, or nil if it is no host that the others may replace.
 func (s *space) runKey() *identity.RunKey {
-	keys := &s.evidence.runKeys
+	keys := &s.runKeys
 	if keys.own == nil && s.host && s.graph.Policy().InForce() {
 		keys.own = identity.NewRunKey()
 	}
@@ -59,7 +62,7 @@ func (s *space) runKey() *identity.RunKey {
 
 // withRunKeysCopy returns a receipt of this node's, and the same by its run key if it has one.
 func (s *space) withRunKeysCopy(m *protocol.Dated) []*protocol.Dated {
-	if key := s.evidence.runKeys.own; key != nil && !m.Date.IsZero() {
+	if key := s.runKeys.own; key != nil && !m.Date.IsZero() {
 		return []*protocol.Dated{m, protocol.SignDated(key, m.Date, m.IDs)}
 	}
 	return []*protocol.Dated{m}
@@ -73,19 +76,17 @@ func (c *channel) exchangeRunKeys() {
 	}
 	x := c.runKeys()
 	if key := s.runKey(); key != nil && !x.sent {
-		m := &protocol.RunKey{Key: key.SigningKey()}
-		if x.sent = c.link.understands(m); x.sent {
-			c.send(controlLane, m)
-		}
+		x.sent = true
+		c.send(controlLane, &protocol.RunKey{Key: key.SigningKey()})
 	}
-	last, known := s.evidence.runKeys.others[c.link.peer]
+	last, known := s.runKeys.others[c.link.peer]
 	key := last.key
 	if x.theirs != (identity.DeviceID{}) && s.fresh.Witness() { // Otherwise this node may have forgotten that host's dismissal.
 		key = x.theirs
 	}
-	if key != last.key || known && last.ref <= s.arrivals.atCut[s.lastCut].had && !s.n.disk.failing() {
-		s.n.disk.storeMark(flat.AppendKey(flat.AppendKey(meta(tagRunKey, s.id, 64), c.link.peer), key))
-		put(&s.evidence.runKeys.others, c.link.peer, heardKey{key, s.n.disk.last})
+	if key != last.key || known && last.ref <= s.Arrivals.AtRevocation[s.lastCut].Had && !s.n.disk.failing() {
+		s.n.disk.storeMark(flat.AppendKey(flat.AppendKey(layout.Meta(layout.TagRunKey, s.id, 64), c.link.peer), key))
+		collect.Put(&s.runKeys.others, c.link.peer, heardKey{key, s.n.disk.last})
 	}
 }
 
@@ -98,7 +99,7 @@ func (c *channel) onRunKey(m *protocol.RunKey) {
 
 // restore reads one at the start.
 func (keys *runKeys) restore(r *flat.Reader, ref store.Ref) {
-	put(&keys.others, r.Key(), heardKey{r.Key(), ref})
+	collect.Put(&keys.others, r.Key(), heardKey{r.Key(), ref})
 }
 
 // signed reports whether a receipt is by the run key with which a host was last heard.
@@ -108,8 +109,23 @@ func (keys *runKeys) signed(host identity.DeviceID, m *protocol.Dated) bool {
 }
 
 // believesReplaced applies the three rules.
-func (s *space) believesReplaced(r *datedReceipt, d deadline) bool {
-	g, keys := s.graph, &s.evidence.runKeys
-	return keys.others[r.signer].ref <= d.had && keys.signed(r.signer, r.Dated) &&
-		slices.Contains(g.HostingAt(d.cut).Hosts, r.signer) && !slices.Contains(g.Unwelcome(), r.signer)
+func (s *space) believesReplaced(r *history.DatedReceipt, d history.Deadline) bool {
+	g, keys := s.graph, &s.runKeys
+	return keys.others[r.Signer].ref <= d.Had && keys.signed(r.Signer, r.Dated) &&
+		slices.Contains(g.HostingAt(d.Revocation).Hosts, r.Signer) && !slices.Contains(g.Unwelcome(), r.Signer)
+}
+
+// neverHeard reports whether a device is a former host whose run key this host never had, as when it came in that one's place.
+func (s *space) neverHeard(device identity.DeviceID) bool {
+	_, known := s.runKeys.others[device]
+	return s.host && !known && s.graph.Policy().InForce() && slices.Contains(s.graph.FormerHosts(), device)
+}
+
+// referToFellows passes on such a host's receipt to those that may have its key. Whoever showed it may reach no other judge before it erases its copy.
+func (s *space) referToFellows(m *protocol.Evidence) {
+	for _, c := range s.channels {
+		if c.host && !c.progress().crowded() {
+			c.send(storedLane, &protocol.Evidence{Signer: m.Signer, Age: m.Age, Dated: m.Dated})
+		}
+	}
 }

@@ -12,7 +12,7 @@ import (
 // leaveOutCopies takes the blobs off a salvage that the other end has not asked for by its ID.
 func (o *outgoing) leaveOutCopies() {
 	e, unasked := o.entry, o.pushed || o.flags&protocol.Repair != 0 && !o.backfill && !o.ahead()
-	if unasked && e != nil && e.kind == item.Salvage && !e.erased && e.blobSize() > uplink.SmallWrite {
+	if unasked && e != nil && e.Kind == item.Salvage && !e.Erased && e.BlobSize() > uplink.SmallWrite {
 		o.flags, o.message, o.held = o.flags|protocol.Bare, nil, 0
 	}
 }
@@ -47,7 +47,7 @@ func (in *intake) askForCopies(m *protocol.Item) error {
 	}
 	c.want([]item.ID{m.Item.ID})
 	if m.Flags&protocol.Repair != 0 { // The end of the comparison will not prove that it has come.
-		c.delivery().doubt(c.space.byScope[m.Item.Scope])
+		c.delivery().doubt(c.space.ByScope[m.Item.Scope])
 	}
 	return nil
 }

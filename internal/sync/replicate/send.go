@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
@@ -29,7 +30,7 @@ const (
 // outgoing is a queued message. For an item it may be only the entry, until its turn comes.
 type outgoing struct {
 	message protocol.Message
-	entry   *entry
+	entry   *history.Entry
 	flags   protocol.ItemFlags
 	// pushed marks an item that nobody asked for.
 	pushed bool
@@ -54,7 +55,7 @@ type outgoing struct {
 func (o *outgoing) isItem() bool { return o.serial != 0 }
 
 func (o *outgoing) ofKeys() bool {
-	return o.entry != nil && (o.entry.kind == item.Epoch || o.entry.kind == item.Envelope)
+	return o.entry != nil && (o.entry.Kind == item.Epoch || o.entry.Kind == item.Envelope)
 }
 
 // isNews reports whether the other end is behind for as long as this waits.
@@ -69,9 +70,9 @@ func (o *outgoing) size() int {
 	} else if p, ok := o.message.(*protocol.Piece); ok {
 		return sizeOfPiece(p)
 	} else if o.withoutBlobs() {
-		return int(o.entry.rawSize)
+		return int(o.entry.RawSize)
 	} else if o.entry != nil {
-		return int(o.entry.size)
+		return int(o.entry.Size)
 	}
 	return o.held
 }
@@ -112,8 +113,8 @@ func (o *outgoing) awaitsReceipt() bool {
 func (o *outgoing) follows(earlier *outgoing) bool {
 	if earlier.listed {
 		return false
-	} else if o.entry != nil && earlier.entry != nil && o.entry.kind != item.Vouch {
-		return o.entry.doc == earlier.entry.doc || earlier.entry.doc == nil
+	} else if o.entry != nil && earlier.entry != nil && o.entry.Kind != item.Vouch {
+		return o.entry.Doc == earlier.entry.Doc || earlier.entry.Doc == nil
 	}
 	it, before := o.item(), earlier.item()
 	return it == nil || before == nil || it.Resource == before.Resource || slices.Contains(it.Needs, before.ID)

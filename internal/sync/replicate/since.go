@@ -43,9 +43,9 @@ func (n *Node) askForCuts(space authority.SpaceID, scope authority.ScopeID, sinc
 			gave[c.link.peer] = true
 		}
 	}
-	if began, held := s.leaseBegan(); hosts == 0 || 2*len(gave) > hosts || held && !began.Before(since) {
-		sc := s.byScope[scope]
-		return sc == nil || !sc.staleSupport, nil
+	if began, held := s.LeaseBegan(); hosts == 0 || 2*len(gave) > hosts || held && !began.Before(since) {
+		sc := s.ByScope[scope]
+		return sc == nil || !sc.StaleSupport, nil
 	}
 	for _, c := range s.channels {
 		if c.host {

@@ -8,19 +8,22 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/terms"
 )
 
 // This file describes a space to package freshness. It decides nothing.
 
 // situation describes the space, with the peers' progress in one scope or with nil in all that they share.
-func (sg *standing) situation(sc *scope) freshness.Situation {
+func (sg *standing) situation(sc *history.Scope) freshness.Situation {
 	s := sg.space
 	n := s.n
-	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, Abstains: s.elections.choosing(), Forked: s.elections.forked(), NoRoom: s.room.short(), Behind: s.progress().overdue(), Seeking: s.routes.hopeful, Others: 2,
+	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, Abstains: s.elections.choosing(), Forked: s.elections.forked() || s.outdated.parked, NoRoom: s.room.short(), Behind: s.progress().overdue(), Seeking: s.routes.hopeful, Others: 2,
 		Lease: time.Duration(authority.DefaultLease) * time.Second}
 	for _, c := range s.channels {
-		if c.matters() {
+		if c.matters() && c.theirs&protocol.Parked == 0 { // One that is parked keeps its records to itself, as if it were away.
 			st.Peers = append(st.Peers, sg.describe(c, sc))
 		} else if s.host && c.membership == authority.Member {
 			st.Visited = true
@@ -50,14 +53,39 @@ func (sg *standing) situation(sc *scope) freshness.Situation {
 	return st
 }
 
+// grounds is as much of a member's situation as its lease rests on.
+func (sg *standing) grounds() freshness.Situation {
+	s := sg.space
+	st := freshness.Situation{Now: s.n.now, Self: s.n.self, Hosting: s.host, Abstains: s.elections.choosing(), Voters: s.pending.voters(), Lease: sg.leaseLength()}
+	st.Peers = make([]freshness.Peer, 0, st.Voters.Len())
+	for _, c := range s.channels {
+		if !c.lease.gave.IsZero() && c.matters() {
+			st.Peers = append(st.Peers, c.lease.given())
+		}
+	}
+	return st
+}
+
+// given describes the other end by what it has given towards the lease. A host whose appointment is in doubt passes none on.
+func (cl *channelLease) given() freshness.Peer {
+	c := cl.channel
+	p := freshness.Peer{ID: c.link.peer, Gave: cl.gave, Leased: cl.leased}
+	if c.host && c.membership == authority.Member {
+		if p.Role = freshness.Host; c.space.pending.doubts(p.ID) {
+			p.Leased = time.Time{}
+		}
+	}
+	return p
+}
+
 // parts describes the held scopes. A host has them all, so where there are hosts they stand alike.
 func (sg *standing) parts(whole freshness.Situation) (parts []freshness.Part) {
 	var alike freshness.Scope
-	for _, sc := range sg.space.scopes {
-		if sc.held && whole.Voters.Len() == 0 {
-			parts = append(parts, freshness.Part{Situation: sg.situation(sc), Scope: sc.fresh})
+	for _, sc := range sg.space.Scopes {
+		if sc.Held && whole.Voters.Len() == 0 {
+			parts = append(parts, freshness.Part{Situation: sg.situation(sc), Scope: sc.Fresh})
 		}
-		alike.Refused = alike.Refused || sc.held && sc.fresh.Refused
+		alike.Refused = alike.Refused || sc.Held && sc.Fresh.Refused
 	}
 	if len(parts) == 0 {
 		parts = append(parts, freshness.Part{Situation: whole, Scope: alike})
@@ -72,6 +100,9 @@ func (sg *standing) leaseLength() time.Duration {
 			lease = min(lease, p.leaseBefore)
 		}
 	}
+	if sg.space.relaying { // It is of no use without its host, and no removal waits long for it to hear of a shorter lease.
+		lease = min(lease, terms.RelayLease)
+	}
 	if lease != authority.NoLease {
 		return time.Duration(lease) * time.Second
 	}
@@ -79,7 +110,7 @@ func (sg *standing) leaseLength() time.Duration {
 }
 
 // others counts, up to two, the other live devices that hold a scope, or with nil any.
-func (sg *standing) others(sc *scope) (count int) {
+func (sg *standing) others(sc *history.Scope) (count int) {
 	s := sg.space
 	for _, device := range s.graph.Members() {
 		if device != s.n.self && (sc == nil || s.holds(device, sc)) {
@@ -106,16 +137,17 @@ func (c *channel) withAdmin() bool {
 	return c.space.graph.DeviceLevel(c.link.peer, c.space.id.Root()) == authority.Admin
 }
 
-func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
+func (sg *standing) describe(c *channel, sc *history.Scope) freshness.Peer {
 	s := c.space
-	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Answered: c.link.renewal.answeredAt, Gave: c.lease.gave, Leased: c.lease.leased, Met: c.sightings.heard}
+	p := c.lease.given()
+	p.Progress, p.Says, p.Answered, p.Met = sg.progress(c, sc), c.theirs, c.link.renewal.answeredAt, c.sightings.heard
 	if s.membership == authority.Former { // It is owed no records beyond its removal.
 		p.Says &^= protocol.RecordsLate
 	}
 	if c.progress().late() {
 		p.Says |= protocol.Lagging
 	}
-	if c.link.liveness.delayed {
+	if lv := &c.link.liveness; lv.delayed || lv.word.Old() && c.restsOnWord() {
 		p.Says |= protocol.Lagging | protocol.RecordsLate
 	}
 	if c.mode != protocol.Full || !s.host && c.link.liveness.longSilent() { // Its link is tested so seldom that it may have been dead for a while.
@@ -125,12 +157,11 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	case c.membership != authority.Member:
 		p.Says &= protocol.Intact
 	case c.host && s.pending.doubts(p.ID):
-		p.Role, p.Leased, p.Says = freshness.Host, time.Time{}, p.Says&^(protocol.Current|protocol.CatchingUp)
+		p.Says &^= protocol.Current | protocol.CatchingUp
 		if !s.host { // To a device it says that the host is otherwise current. To a host it says only that items are missing.
 			p.Says &^= protocol.Lagging
 		}
 	case c.host:
-		p.Role = freshness.Host
 	case s.graph.IsOwner(p.ID):
 		p.Role = freshness.Owner
 	case c.withAdmin():
@@ -139,7 +170,7 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	return p
 }
 
-func (sg *standing) progress(c *channel, sc *scope) freshness.Progress {
+func (sg *standing) progress(c *channel, sc *history.Scope) freshness.Progress {
 	s := c.space
 	switch {
 	case !c.records.heard || !c.link.well() || c.unheardSinceWaking():
@@ -154,7 +185,7 @@ func (sg *standing) progress(c *channel, sc *scope) freshness.Progress {
 
 // unheardSinceWaking reports whether all that the other end has said may date from before this node slept.
 func (c *channel) unheardSinceWaking() bool {
-	return later(c.opened, c.link.renewal.answeredAt).Before(c.space.n.wokeAt)
+	return pace.Later(c.opened, c.link.renewal.answeredAt).Before(c.space.n.wokeAt)
 }
 
 // calling reports whether a first attempt to reach a peer is under way.

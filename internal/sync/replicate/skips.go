@@ -4,9 +4,12 @@ import (
 	"maps"
 	"time"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -29,21 +32,18 @@ type gain struct {
 }
 
 // note follows the storing of an item, or of its blobs. They came on a channel, or with nil on none.
-func (g *gains) note(e *entry, from *channel) {
-	if !e.hasBlobs() || e.blobSize() < worthSkipping {
+func (g *gains) note(e *history.Entry, from *channel) {
+	if !e.HasBlobs() || e.BlobSize() < worthSkipping {
 		return
 	}
-	latest := gain{id: e.id}
+	latest := gain{id: e.ID}
 	if from != nil {
 		latest.from = from.link.peer
 	}
 	g.list = append(g.list[max(0, len(g.list)+1-maxGains):], latest)
 	g.count++
-	g.tick(e.scope.s)
+	g.tick(spaceOf(e.Scope.Space))
 }
-
-// hasBlobs is whole for an item alone, whatever else its document lacks.
-func (e *entry) hasBlobs() bool { return !e.bare() && !e.damaged && !e.stub && !e.erased }
 
 // tick tells the hosts that are behind.
 func (g *gains) tick(s *space) {
@@ -61,18 +61,18 @@ func (g *gains) tick(s *space) {
 }
 
 func (g *gains) tell(c *channel) {
-	var skips batches[*scope, item.ID]
+	var skips pace.Batches[*history.Scope, item.ID]
 	view := c.view()
 	for _, got := range g.list[len(g.list)-int(min(g.count-g.told[c], uint64(len(g.list)))):] {
-		e := c.space.items[got.id]
-		if e == nil || !e.hasBlobs() || got.from == c.link.peer || !c.shares(e.scope.main) {
+		e := c.space.Items[got.id]
+		if e == nil || !e.HasBlobs() || got.from == c.link.peer || !c.shares(e.Scope.Main) {
 			continue
 		}
-		if view.Content(c.link.peer, e.scope.id) == gate.Wait { // The gate would drop it.
+		if view.Content(c.link.peer, e.Scope.ID) == gate.Wait { // The gate would drop it.
 			return
 		}
-		skips.add(e.scope, e.id)
+		skips.Add(e.Scope, e.ID)
 	}
-	put(&g.told, c, g.count)
-	skips.each(c.skip)
+	collect.Put(&g.told, c, g.count)
+	skips.Each(c.skip)
 }

@@ -11,12 +11,18 @@ import (
 	"harborline/internal/sync/brake"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
-	"harborline/internal/sync/item"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/reseal"
+	"harborline/internal/sync/terms"
 	"harborline/internal/sync/uplink"
 )
 
-// space is everything that a node knows about one space. It holds the graph and the items, and has one part for each job.
+// space is everything that a node knows about one space. It holds the graph, and has one part for each job.
 type space struct {
+	// Space has the items, and says which count and which are erased.
+	history.Space
+
 	n  *Node
 	id authority.SpaceID
 	// graph is nil until the genesis arrives.
@@ -37,14 +43,11 @@ type space struct {
 	// cardChecked is set once the retirements on this person's card have been looked for, since the start or since it became a member.
 	cardChecked bool
 
-	scopes  []*scope
-	byScope map[authority.ScopeID]*scope
-	sets    []*itemSet
-	index
-	bytes  int64
 	writes uint64
 
 	channels []*channel
+	// work has a part for each scope, in the same order.
+	work []*scopeWork
 	// flow is what the space has had of the uplink.
 	flow uplink.Flow
 	// lateUntil is when its small writes go first again, after some have waited too long for the uplink.
@@ -64,13 +67,14 @@ type space struct {
 	voting      voting
 	late        lateRecords
 	review      review
-	tightenings tightenings
+	tightenings terms.Tightenings
 	expiries    expiries
 	recordTurn  recordTurn
 	secondHand  secondHand
 	freshRun    freshRun
 	overtakers  overtakers
 	putOff      putOff
+	outdated    outdated
 
 	// Whom it talks to.
 	routes   routes
@@ -78,20 +82,20 @@ type space struct {
 	relay    relayer
 	streams  streams
 	feed     spaceFeed
+	swarm    swarm
+	pushed   pushedLately
 
 	// Items on their way in.
 	loader   loader
 	damage   damage
 	room     room
 	rations  rations
-	parked   parking
+	parked   parker
 	asking   asking
+	backfill backfill
 	previews previews
-	arrivals arrivals
-	evidence evidence
-	recounts recounts
+	runKeys  runKeys
 	ages     ages
-	moments  moments
 
 	// Items on their way to being safe.
 	outbox    outbox
@@ -106,12 +110,13 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s.unchecked.space, s.putOff.space = s, s
 	s.council.space, s.elections.space = s, s
 	s.standing.hostedBefore = n.cfg.Hosted != nil && n.cfg.Hosted(id)
-	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s
+	s.expiries.space, s.voting.space, s.late.space = s, s, s
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
-	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.asking.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
-	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space = s, s, s, s
-	s.streams.space, s.feed.space = s, s
-	s.previews.space, s.evidence.space = s, s
+	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.asking.space = s, s, s, s, s
+	s.outbox.space, s.inquiries.space, s.reporter.space = s, s, s
+	s.streams.space, s.feed.space, s.swarm.space = s, s, s
+	s.previews.space, s.backfill.space = s, s
+	s.initHistory()
 	return s
 }
 
@@ -177,7 +182,7 @@ func (n *Node) Join(id authority.SpaceID, peers []identity.DeviceID) error {
 	// A member keeps them too: the link may be for a grant that follows a cut it has not seen.
 	s.routes.seeds = slices.Clone(peers)
 	s.routes.lingerUntil = n.now.Add(lingerAfterRemoval)
-	_, err := n.disk.append(joinMark(id, s.routes.seeds))
+	_, err := n.disk.append(layout.JoinMark(id, s.routes.seeds))
 	n.disk.wantSync()
 	return err
 }
@@ -224,7 +229,9 @@ func (s *space) tick() {
 		c.compare.tickAnswer()
 	}
 	s.room.tick()
-	s.standing.tick()
+	if s.standing.tick(); s.outdated.parked {
+		return
+	}
 	s.expiries.tick()
 	if s.graph == nil {
 		return
@@ -237,17 +244,19 @@ func (s *space) tick() {
 		c.follower.tick()
 		c.pushBack.tick()
 	}
+	s.pushed.tick(s)
 	s.tickAges()
 	s.steering.tick()
 	s.routes.tickPulse()
-	s.blobs.tick()
+	s.backfill.tick()
 	s.damage.tick(s)
-	s.blobs.orphans.tick(s)
+	s.Blobs.Orphans.Tick(&s.Space)
 	s.previews.tick()
 	s.overtakers.tick(s)
 	s.parked.tick()
 	s.asking.tick()
-	s.evidence.tick()
+	s.swarm.tick()
+	s.Evidence.Tick()
 	s.outbox.tick()
 	s.late.tick()
 	s.voting.cast()
@@ -255,25 +264,38 @@ func (s *space) tick() {
 	s.pending.tick()
 	s.elections.tick()
 	s.inquiries.tick()
-	s.recounts.tick()
-	for _, sc := range s.scopes {
-		sc.tickKeys()
-		sc.tickHandOver()
-		sc.tickErasures()
-		sc.tickEnvelopes()
-		sc.tickStubs()
+	s.Recounts.Tick()
+	for _, sc := range s.Scopes {
+		tickKeys(sc)
+		tickHandOver(sc)
+		sc.TickErasures()
+		sc.TickEnvelopes()
+		sc.TickStubs()
 	}
 }
 
 // holds reports whether a device may hold one of the space's scopes, and is meant to.
-func (s *space) holds(device identity.DeviceID, sc *scope) bool {
-	return gate.Holds(s.graph, device, sc.id) && !s.graph.IsRelay(device) || s.hasSuccessor(device)
+func (s *space) holds(device identity.DeviceID, sc *history.Scope) bool {
+	return gate.Holds(s.graph, device, sc.ID) && !s.graph.IsRelay(device) || s.hasSuccessor(device)
 }
 
-func ids(entries []*entry) []item.ID {
-	list := make([]item.ID, len(entries))
-	for i, e := range entries {
-		list[i] = e.id
-	}
-	return list
+// scopeWork is what is under way with other peers in one scope.
+type scopeWork struct {
+	handOver     *handOver
+	keys         wantedKeys
+	questions    reseal.Queue
+	proofreading proofreading
+	// turns has the channel that fills each of its two sets.
+	turns [2]turn
+}
+
+func (s *space) addScopeWork() { s.work = append(s.work, &scopeWork{}) }
+
+func workOf(sc *history.Scope) *scopeWork { return spaceOf(sc.Space).work[sc.Main.Slot/2] }
+
+func turnOf(set *history.ItemSet) *turn { return &workOf(set.In).turns[set.Slot%2] }
+
+func (n *Node) checkKnown(id authority.SpaceID) error {
+	_, err := n.known(id)
+	return err
 }

@@ -9,6 +9,9 @@ import (
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/observe"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -32,6 +35,8 @@ type standing struct {
 	sharedAt time.Time
 	// hostedBefore is set if the home listed the space before this process had it.
 	hostedBefore bool
+	// feeds is set if, at the last step, some device or relay got new writes from this host.
+	feeds bool
 }
 
 // outlook is all that others see of a copy's freshness.
@@ -104,7 +109,7 @@ func (sg *standing) step() {
 		s.pending.recheck()
 	}
 	if released && !s.fresh.Released() {
-		n.disk.remember(releaseMark(s.id, false))
+		n.disk.remember(layout.ReleaseMark(s.id, false))
 		n.disk.wantSync()
 	}
 	sg.keepLease()
@@ -112,7 +117,8 @@ func (sg *standing) step() {
 	s.pending.markNewHosts()
 	was := sg.told
 	sg.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
-		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused(), s.fresh.Resumed(), s.filledLearner()}
+		s.outdated.limit(s.fresh.Overall(n.now)).State, s.fresh.Serves(n.now), s.fresh.Paused(), s.fresh.Resumed(), s.filledLearner()}
+	sg.told.toHosts |= sg.reliance()
 	n.stepped.fire()
 	if sg.told.toHosts&^was.toHosts&protocol.Waiting != 0 { // The host that parts has to answer once more.
 		for _, c := range s.channels {
@@ -134,6 +140,17 @@ func (sg *standing) step() {
 	}
 }
 
+// renew follows the answer to a renewal. In a steady space that only moves the end of the lease, and the step that is booked for the old end finds so.
+func (sg *standing) renew() {
+	s := sg.space
+	if !s.fresh.Steady(s.n.now) || s.n.reached(sg.stepAt) || s.membership != authority.Member {
+		sg.step()
+		return
+	}
+	s.fresh.Renew(sg.grounds())
+	s.n.stepped.fire()
+}
+
 // askForProof has an unproven host ask each peer whose word would count, and is too old. No event has to remember to.
 func (sg *standing) askForProof() {
 	if !sg.space.fresh.Proving() {
@@ -148,10 +165,10 @@ func (sg *standing) askForProof() {
 
 func (sg *standing) announceFreshness(whole freshness.Situation) {
 	s := sg.space
-	s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
+	s.n.emit(observe.Event{Kind: observe.FreshnessChanged, Space: s.id})
 	if sg.told.state == freshness.Current {
 		s.damage.becameCurrent(s)
-		e := Event{Kind: BecameCurrent, Space: s.id}
+		e := observe.Event{Kind: observe.BecameCurrent, Space: s.id}
 		if i := slices.IndexFunc(whole.Peers, func(p freshness.Peer) bool { return p.Progress == freshness.Matched }); i >= 0 {
 			e.Device = whole.Peers[i].ID
 		}
@@ -164,7 +181,7 @@ func (sg *standing) becomeIntact() {
 	n := s.n
 	s.witnessed = true
 	if len(n.disk.unwritten) == 0 { // The mark must not outlive the records that it speaks of.
-		n.disk.remember(witnessMark(s.id, n.cfg.Store.Incarnation()))
+		n.disk.remember(layout.WitnessMark(s.id, n.cfg.Store.Incarnation()))
 		n.disk.wantSync()
 	}
 	if s.host {
@@ -204,7 +221,7 @@ func (sg *standing) share() {
 
 func (sg *standing) setUnshared(unshared bool) {
 	sg.unshared = unshared
-	sg.space.n.disk.storeMark(flat.AppendBool(meta(tagUnshared, sg.space.id, 1), unshared))
+	sg.space.n.disk.storeMark(flat.AppendBool(layout.Meta(layout.TagUnshared, sg.space.id, 1), unshared))
 }
 
 // awaited returns whom this host waits for before it counts.
@@ -260,7 +277,7 @@ func (sg *standing) claims(toHost bool) protocol.Standing {
 		st |= protocol.NoRoom
 	}
 	if s.membership == authority.Former {
-		if st |= protocol.Removed; len(s.items) == 0 && !s.needed() {
+		if st |= protocol.Removed; len(s.Items) == 0 && !s.needed() {
 			st |= protocol.Emptied
 		}
 	}
@@ -270,7 +287,7 @@ func (sg *standing) claims(toHost bool) protocol.Standing {
 // stepIfDue does what is due before a question is answered, since the next tick may be a moment away.
 func (sg *standing) stepIfDue() {
 	s := sg.space
-	if s.n.reached(s.routes.at) {
+	if s.routes.use(); s.n.reached(s.routes.at) {
 		s.routes.choose()
 	}
 	if s.n.reached(sg.stepAt) {
@@ -280,7 +297,7 @@ func (sg *standing) stepIfDue() {
 
 func (sg *standing) overall() freshness.Report {
 	sg.stepIfDue()
-	return sg.space.fresh.Overall(sg.space.n.now)
+	return sg.space.outdated.limit(sg.space.fresh.Overall(sg.space.n.now))
 }
 
 // Freshness reports how far an answer about a scope's documents can be trusted.
@@ -301,10 +318,10 @@ func (n *Node) freshness(space authority.SpaceID, scope authority.ScopeID) fresh
 		return freshness.Report{State: freshness.Offline, Unproven: true}
 	}
 	s.standing.stepIfDue()
-	if sc := s.byScope[scope]; sc != nil && sc.held {
-		return s.fresh.Report(s.standing.situation(sc), sc.fresh, s.progress().awaits(sc))
+	if sc := s.ByScope[scope]; sc != nil && sc.Held {
+		return s.outdated.limit(s.fresh.Report(s.standing.situation(sc), sc.Fresh, s.progress().awaits(sc)))
 	}
-	return s.fresh.RecordReport(s.standing.situation(nil))
+	return s.outdated.limit(s.fresh.RecordReport(s.standing.situation(nil)))
 }
 
 // AwaitFreshness waits until a scope's report, or with the zero scope the records', is good enough,
@@ -315,7 +332,7 @@ func (n *Node) AwaitFreshness(ctx context.Context, space authority.SpaceID, scop
 			return nil, nil
 		}
 		if s := n.spaces[space]; s != nil { // A report depends on more than a step does.
-			s.standing.stepAt = earlier(s.standing.stepAt, s.wakeIn(reportEvery))
+			s.standing.stepAt = pace.Earlier(s.standing.stepAt, s.wakeIn(pace.ReportEvery))
 		}
 		return &n.stepped, nil
 	})
@@ -333,7 +350,7 @@ func (n *Node) Opening() bool {
 func (sg *standing) withBlobs(st protocol.Standing) protocol.Standing {
 	s := sg.space
 	switch {
-	case s.host && s.blobs.absent > 0:
+	case s.host && s.Blobs.Absent > 0:
 		return st&^(protocol.Current|protocol.Lagging) | protocol.CatchingUp
 	case s.filledLearner():
 		return st | protocol.Current

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 )
 
@@ -26,15 +27,15 @@ const (
 
 func (st State) String() string { return [...]string{"pending", "local", "saved", "replicated"}[st] }
 
-func (e *entry) state() State {
+func stateOf(e *history.Entry) State {
 	switch {
-	case e.own() && e.ref > e.scope.s.n.disk.durable:
+	case e.Own() && e.Ref > spaceOf(e.Scope.Space).n.disk.durable:
 		return Pending
-	case !e.own() && e.inDoubt(), e.cutOff() && e.scope.held && !e.supported:
+	case !e.Own() && e.InDoubt(), e.Revoked() && e.Scope.Held && !e.Supported:
 		return Local
-	case e.replicated():
+	case e.Replicated():
 		return Replicated
-	case e.saved():
+	case e.Saved():
 		return Saved
 	}
 	return Local
@@ -43,20 +44,11 @@ func (e *entry) state() State {
 // ErrCutOff is a write that was not saved while its author could still write.
 var ErrCutOff = errors.New("your right to write there ended before it was saved, so it may be set aside for review")
 
-// cutOff reports whether an entry is a version that this device wrote under a grant that has since ended.
-func (e *entry) cutOff() bool { return e.kind == item.Version && e.own() && !e.signer.live }
-
-// mayBeSetAside reports whether a receipt says nothing of an unsaved version's fate. Peers take such a version
-// to keep it for review. Only a vouch makes it count, and none reaches a device that has lost the scope.
-func (e *entry) mayBeSetAside() bool {
-	return !e.saved() && e.cutOff() && (!e.scope.held || e.scope.staleSupport)
-}
-
 // Writes says how safe a node's writes are.
 type Writes struct {
 	node *Node
 	// awaited fires for an item when its state changes.
-	awaited  map[*entry]*broadcast
+	awaited  map[*history.Entry]*broadcast
 	settling settling
 }
 
@@ -67,8 +59,8 @@ func (ws *Writes) State(space authority.SpaceID, id item.ID) State {
 	n.lock()
 	defer n.unlock()
 	if s := n.spaces[space]; s != nil {
-		if e := s.item(id); e != nil {
-			return e.state()
+		if e := s.Item(id); e != nil {
+			return stateOf(e)
 		}
 	}
 	return Pending
@@ -89,40 +81,40 @@ func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID
 
 func (ws *Writes) await(ctx context.Context, space authority.SpaceID, id item.ID, want State) (State, error) {
 	n := ws.node
-	var e *entry
+	var e *history.Entry
 	var state State
 	asked := false
 	err := n.wait(ctx, func() (*broadcast, error) {
 		if e == nil {
 			if s := n.spaces[space]; s != nil {
-				e = s.item(id)
+				e = s.Item(id)
 			}
 			if e == nil {
 				return nil, fmt.Errorf("item %w", ErrNotFound)
 			}
 		}
-		s := e.scope.s
-		if state = e.state(); state >= want {
+		s := spaceOf(e.Scope.Space)
+		if state = stateOf(e); state >= want {
 			return nil, nil
 		}
-		if e.erased { // No receipt will come.
+		if e.Erased { // No receipt will come.
 			return nil, fmt.Errorf("item %w, since it has been erased meanwhile", ErrNotFound)
 		}
 		if state == Pending {
-			n.disk.wantSyncTo(e.ref)
+			n.disk.wantSyncTo(e.Ref)
 			return ws.awaiting(e), n.disk.err
 		}
-		if state == Local && e.cutOff() && (!e.scope.held || !e.supported && !e.scope.staleSupport) {
+		if state == Local && e.Revoked() && (!e.Scope.Held || !e.Supported && !e.Scope.StaleSupport) {
 			return nil, ErrCutOff
 		}
-		if e.lacksContent() {
+		if e.LacksContent() {
 			return nil, ErrContentGone
 		}
-		if (state == Saved || e.kind != item.Version) && !asked { // Only a version's first receipt comes unasked.
-			if asked = true; !e.own() {
+		if (state == Saved || e.Kind != item.Version) && !asked { // Only a version's first receipt comes unasked.
+			if asked = true; !e.Own() {
 				s.outbox.track(e)
 			}
-			s.outbox.retry.start(s, 0)
+			s.outbox.retry.Start(s.wakeIn(0))
 		}
 		return ws.awaiting(e), nil
 	})
@@ -140,7 +132,7 @@ func (ws *Writes) wakeAll() {
 }
 
 // awaiting returns what fires when an item's state changes.
-func (ws *Writes) awaiting(e *entry) *broadcast {
+func (ws *Writes) awaiting(e *history.Entry) *broadcast {
 	if ws.awaited[e] == nil {
 		ws.awaited[e] = &broadcast{}
 	}
@@ -148,7 +140,7 @@ func (ws *Writes) awaiting(e *entry) *broadcast {
 }
 
 // stopAwaiting ends a wait for an item, which may be nil, and returns what may have held it up.
-func (ws *Writes) stopAwaiting(e *entry) error {
+func (ws *Writes) stopAwaiting(e *history.Entry) error {
 	if e == nil {
 		return nil
 	}
@@ -156,7 +148,7 @@ func (ws *Writes) stopAwaiting(e *entry) error {
 	defer ws.node.unlock()
 	ws.awaited[e].fire() // Anyone else who waits for it makes a new one.
 	delete(ws.awaited, e)
-	return e.scope.s.reporter.trouble()
+	return spaceOf(e.Scope.Space).reporter.trouble()
 }
 
 // Unsaved lists this device's versions in a scope that are not saved. Handing one over after the loss of the scope does not save it.
@@ -165,25 +157,28 @@ func (ws *Writes) Unsaved(space authority.SpaceID, scope authority.ScopeID) []it
 	n.lock()
 	defer n.unlock()
 	if s := n.spaces[space]; s != nil {
-		for _, sc := range s.scopes {
-			if sc.id == scope {
-				return sc.unsaved()
+		for _, sc := range s.Scopes {
+			if sc.ID == scope {
+				return unsavedIn(sc)
 			}
 		}
 	}
 	return nil
 }
 
-func (sc *scope) unsaved() (list []item.ID) {
-	for _, e := range sc.s.outbox.list {
-		if e.kind == item.Version && !e.saved() && !e.erased && e.scope == sc {
-			list = append(list, e.id)
+func unsavedIn(sc *history.Scope) (list []item.ID) {
+	for _, e := range spaceOf(sc.Space).outbox.list {
+		if e.Kind == item.Version && !e.Saved() && !e.Erased && e.Scope == sc {
+			list = append(list, e.ID)
 		}
 	}
-	for _, st := range sc.s.unsavedStranded() {
-		if st.item.Scope == sc.id {
-			list = append(list, st.item.ID)
+	for _, st := range spaceOf(sc.Space).unsavedStranded() {
+		if st.Item.Scope == sc.ID {
+			list = append(list, st.Item.ID)
 		}
 	}
 	return list
 }
+
+// wake has those who wait for an item look again.
+func (ws *Writes) wake(e *history.Entry) { ws.awaited[e].fire() }

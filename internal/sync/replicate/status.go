@@ -8,9 +8,12 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -40,6 +43,8 @@ type PeerStatus struct {
 	// Connected is set if it answers, and Ready if it has caught up.
 	Connected, Ready, InSync bool
 	Declined, NoRoom         bool
+	// Parked is set if its release is too old for the space.
+	Parked bool
 	// Unproven is set if it is a host that has stopped expecting to prove itself by those in reach.
 	Unproven bool
 	// Whole is set if it is a host with room, and says that it has all that most hosts have.
@@ -138,7 +143,7 @@ func (n *Node) Unsettled() (ids map[authority.SpaceID]bool) {
 	defer n.unlock()
 	for _, s := range n.order {
 		if !s.standing.overall().State.Current() || s.needed() {
-			put(&ids, s.id, true)
+			collect.Put(&ids, s.id, true)
 		}
 	}
 	return ids
@@ -147,18 +152,18 @@ func (n *Node) Unsettled() (ids map[authority.SpaceID]bool) {
 // status takes the lock, and lets go of it after each page of documents.
 func (rp *reporter) status() (st SpaceStatus) {
 	s := rp.space
-	var rest [][]*document
+	var rest [][]*history.Document
 	var short bool
 	s.n.inPages(func(from int) bool {
 		if from == 0 {
 			if st, short = rp.outline(), s.room.short(); st.Absent > 0 {
 				s.n.Budget.planIfDue()
 			}
-			for _, sc := range s.scopes {
-				rest = append(rest, sc.documents)
+			for _, sc := range s.Scopes {
+				rest = append(rest, sc.Documents)
 			}
 		}
-		for room := backlogPage; room > 0 && len(rest) > 0; {
+		for room := pace.BacklogPage; room > 0 && len(rest) > 0; {
 			page := rest[0][:min(room, len(rest[0]))]
 			for _, d := range page {
 				st.count(d)
@@ -178,15 +183,15 @@ func (rp *reporter) status() (st SpaceStatus) {
 	return st
 }
 
-func (st *SpaceStatus) count(d *document) {
-	if !d.scope.held {
+func (st *SpaceStatus) count(d *history.Document) {
+	if !d.Scope.Held {
 		return
 	}
-	if st.SetAside += d.setAside; d.damaged > 0 {
-		st.Incomplete = append(st.Incomplete, d.id)
+	if st.SetAside += d.SetAside; d.Damaged > 0 {
+		st.Incomplete = append(st.Incomplete, d.ID)
 	}
-	if d.lacksBlobs() {
-		st.ToCome += d.blobs.absent
+	if d.LacksBlobs() {
+		st.ToCome += d.Blobs.Absent
 	}
 }
 
@@ -199,9 +204,9 @@ func (rp *reporter) outline() SpaceStatus {
 	report := s.standing.overall()
 	st := SpaceStatus{Space: s.id, Membership: s.membership, State: rp.syncState(report.State), Freshness: report,
 		Serving: s.fresh.Serves(s.n.now), Pending: s.pending.own(), ToReview: len(s.review.waiting()),
-		Peers: rp.peers(), Incomplete: rp.stuck(), Bytes: s.bytes, Writes: s.writes, Problem: rp.trouble()}
+		Peers: rp.peers(), Incomplete: rp.stuck(), Bytes: s.Bytes, Writes: s.writes, Problem: rp.trouble()}
 	st.Needed, st.Leaving, st.Released = s.needed(), s.leaving(), s.fresh.Released()
-	st.Listed, st.Absent = st.State == Synced || report.State == freshness.Listed, s.blobs.absent
+	st.Listed, st.Absent = st.State == Synced || report.State == freshness.Listed, s.Blobs.Absent
 	if s.graph != nil {
 		st.Lease, st.Awaited = s.graph.Lease(), s.standing.awaited()
 	}
@@ -211,26 +216,26 @@ func (rp *reporter) outline() SpaceStatus {
 	unsavedIn := map[item.ResourceID]bool{}
 	for _, stranded := range s.unsavedStranded() {
 		st.Unsaved++
-		unsavedIn[stranded.item.Resource] = true
+		unsavedIn[stranded.Item.Resource] = true
 	}
 	st.Unreplicated = st.Unsaved
 	for _, e := range s.outbox.list {
-		st.Introduced = st.Introduced || e.kind == item.Note && e.saved()
-		if e.kind == item.Version && e.own() && !e.erased && !e.replicated() {
-			if st.Unreplicated++; !e.saved() && e.returned {
+		st.Introduced = st.Introduced || e.Kind == item.Note && e.Saved()
+		if e.Kind == item.Version && e.Own() && !e.Erased && !e.Replicated() {
+			if st.Unreplicated++; !e.Saved() && e.Returned {
 				st.Checking++
-			} else if !e.saved() {
+			} else if !e.Saved() {
 				st.Unsaved++
-				unsavedIn[e.doc.id] = true
+				unsavedIn[e.Doc.ID] = true
 			}
-			if e.scope.id == s.id.Public() && !s.itemConfirmed(e) && slices.Contains(e.doc.heads, e) {
-				st.PendingPublic = append(st.PendingPublic, e.doc.id)
+			if e.Scope.ID == s.id.Public() && !s.itemConfirmed(e) && slices.Contains(e.Doc.Heads, e) {
+				st.PendingPublic = append(st.PendingPublic, e.Doc.ID)
 			}
 		}
 	}
 	st.UnsavedResources = len(unsavedIn)
-	for _, sc := range s.scopes {
-		st.HandingOver = st.HandingOver || sc.handOver != nil
+	for _, sc := range s.Scopes {
+		st.HandingOver = st.HandingOver || workOf(sc).handOver != nil
 	}
 	return st
 }
@@ -241,7 +246,7 @@ func (rp *reporter) syncState(state freshness.State) SyncState {
 		return c.records.heard && c.link.well() && (c.opener || c.membership == authority.Member)
 	})
 	switch {
-	case state == freshness.Full, s.needed():
+	case state == freshness.Full, s.needed(), s.outdated.parked:
 		return Behind
 	case s.membership == authority.Member && state == freshness.Current && connected:
 		return Synced
@@ -277,6 +282,7 @@ func (rp *reporter) peers() []PeerStatus {
 		if c.membership == authority.Member && c.records.heard && c.link.well() {
 			add(PeerStatus{Device: c.link.peer, Host: c.host, Connected: true, Ready: c.theirs&protocol.Ready != 0,
 				InSync: c.inSync(), Declined: c.theirs&protocol.Declined != 0, NoRoom: c.theirs&protocol.NoRoom != 0,
+				Parked:     c.theirs&protocol.Parked != 0,
 				Whole:      c.host && c.theirs&unwilling == 0 && c.theirs&(protocol.Current|protocol.Lagging) != 0,
 				Unproven:   c.host && c.theirs&(protocol.Witness|protocol.CatchingUp|protocol.Saving) == protocol.Saving,
 				Overloaded: c.progress().heldBack() && c.mode == protocol.Full,
@@ -291,16 +297,16 @@ func (rp *reporter) stuck() []item.ResourceID {
 	s := rp.space
 	var list []item.ResourceID
 	for resource, id := range s.parked.stuck {
-		if s.item(id) == nil {
+		if s.Item(id) == nil {
 			list = append(list, resource)
 		} else {
 			delete(s.parked.stuck, resource)
 		}
 	}
-	for _, stranded := range s.stranded {
+	for _, stranded := range s.Stranded {
 		for _, st := range stranded {
-			if st.item.Kind.OfDocument() {
-				list = append(list, st.item.Resource)
+			if st.Item.Kind.OfDocument() {
+				list = append(list, st.Item.Resource)
 			}
 		}
 	}
@@ -309,7 +315,8 @@ func (rp *reporter) stuck() []item.ResourceID {
 
 var errDeclined = errors.New("a host's operator does not host this space: choose another host")
 
-var errOutdated = errors.New("this space has a record that only a later version can read: upgrade Harborline")
+// ErrOutdated reports a space that is not parked, but in which a host or an owner has gone ahead of this release.
+var ErrOutdated = errors.New("this space has a record that only a later version can read: upgrade Harborline")
 
 // provesOutdated reports whether a host or an owner has sent a record that this version cannot read.
 func (c *channel) provesOutdated() bool {
@@ -320,13 +327,15 @@ func (c *channel) provesOutdated() bool {
 func (rp *reporter) trouble() error {
 	s := rp.space
 	says := func(bit protocol.Standing) bool {
-		return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.host && c.theirs&bit != 0 })
+		return slices.ContainsFunc(s.channels, func(c *channel) bool { return c.host && c.theirs&(bit|protocol.Parked) == bit })
 	}
 	switch {
 	case s.problem != nil:
 		return s.problem
+	case s.outdated.parked:
+		return ErrParked
 	case slices.ContainsFunc(s.channels, (*channel).provesOutdated):
-		return errOutdated
+		return ErrOutdated
 	case s.elections.forked():
 		return errForked
 	case s.loader.lost != nil:
@@ -372,9 +381,10 @@ func (n *Node) Stats() Stats {
 	n.lock()
 	defer n.unlock()
 	st := n.stats
+	st.Items = n.history.ItemCount
 	st.Links, st.Spaces = len(n.links), len(n.order)
 	for _, s := range n.order {
-		st.Archived += s.archived
+		st.Archived += s.Archived
 	}
 	return st
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/tree"
 	"harborline/internal/sync/uplink"
@@ -45,7 +46,7 @@ type steering struct {
 	capacity  tree.Steady
 }
 
-func (st *steering) lookIn(d time.Duration) { st.at = earlier(st.at, st.space.wakeIn(d)) }
+func (st *steering) lookIn(d time.Duration) { st.at = pace.Earlier(st.at, st.space.wakeIn(d)) }
 
 // noteLive follows a live version's arrival on a host or a relay.
 func (st *steering) noteLive(m *protocol.Item) {
@@ -120,6 +121,10 @@ func (st *steering) tick() {
 	}
 	if st.release(); now.Sub(st.neededAt) < relayLinger {
 		st.lookIn(reviewTreeEvery)
+		return
+	}
+	for _, c := range s.channels {
+		c.feed.unbook()
 	}
 }
 

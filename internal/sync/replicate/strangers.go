@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 )
 
@@ -30,8 +31,8 @@ type admission struct {
 	// offer is the space that it wants this node to host, and declined is set once the operator's policy has refused that.
 	offer    *offer
 	declined bool
-	// owners are those of a space that was declined.
-	owners []identity.PersonID
+	// turnedAway is a space that the operator's policy has declined.
+	turnedAway *Offer
 	// countedOn is set if that space may have this node among its hosts. It is declined by its first records, which may not say.
 	countedOn bool
 }
@@ -108,7 +109,7 @@ func (a *admission) showsTies(records []*authority.Record) bool {
 		case g == nil:
 		case r.Kind() == authority.KindDevice:
 			if g.Knows(r.Chain().Person()) {
-				put(&enrolled, r.Chain().Device(), true)
+				collect.Put(&enrolled, r.Chain().Device(), true)
 			}
 		case enrolled[r.Signer()] || g.Membership(r.Signer()) != authority.Stranger:
 			return true

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/sync/carry"
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -71,7 +73,7 @@ func headOf(p *protocol.Piece) *protocol.Item { return &protocol.Item{Flags: p.F
 
 // askAfterLoss asks for a version whose pieces could not be put together. Its sender takes it for delivered.
 func (in *intake) askAfterLoss(id item.ID) {
-	if s := in.channel.space; s != nil && s.graph != nil && !s.relaying && s.item(id) == nil {
+	if s := in.channel.space; s != nil && s.graph != nil && !s.relaying && s.Item(id) == nil {
 		in.channel.feed.supplier().want([]item.ID{id})
 	}
 }
@@ -83,10 +85,10 @@ func (ss *streams) find(id item.ID) int {
 // passOn queues a piece that is not the last for the peers that would be pushed its version. It ends before the blob at index next.
 func (ss *streams) passOn(p *protocol.Piece, next int, from *channel) {
 	s := ss.space
-	if !s.relaying && s.byScope[p.Item.Scope].condemns(p.Item) { // It is taken only for its blobs, as a remnant.
+	if !s.relaying && s.ByScope[p.Item.Scope].Condemns(p.Item) { // It is taken only for its blobs, as a remnant.
 		return
 	}
-	if p.From == 0 && ss.find(p.ID) < 0 && (s.relaying || s.host && !s.room.short() && from.shares(s.byScope[p.Item.Scope].main)) && s.entitled(p.Item) {
+	if p.From == 0 && ss.find(p.ID) < 0 && (s.relaying || s.host && !s.room.short() && from.shares(s.ByScope[p.Item.Scope].Main)) && s.entitled(p.Item) {
 		takers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool {
 			return c.wayOf(headOf(p), from, true) != byPush || c.queue.length(liveLane) >= fewPieces
 		})
@@ -137,7 +139,7 @@ func (ss *streams) finish(m *protocol.Item, own bool) (*stream, func(*channel) [
 }
 
 // pushPiece queues a piece. The last stands for its item, which has an entry unless this is a relay.
-func (q *sendQueue) pushPiece(e *entry, p *protocol.Piece) {
+func (q *sendQueue) pushPiece(e *history.Entry, p *protocol.Piece) {
 	if p.More {
 		e = nil
 	}
@@ -154,7 +156,7 @@ func sizeOfPiece(p *protocol.Piece) int {
 // notePiece follows the sending of an item, or of a piece of one.
 func (q *sendQueue) notePiece(o *outgoing) {
 	if p, ok := o.message.(*protocol.Piece); ok && !p.More {
-		q.begun = remove(q.begun, p.ID)
+		q.begun = collect.Remove(q.begun, p.ID)
 	} else if ok && p.From == 0 {
 		q.begun = append(q.begun[max(0, len(q.begun)+1-maxStreams):], p.ID)
 	}

@@ -19,6 +19,7 @@ const (
 // Telling a slow link from a dead one.
 const (
 	// A peer that should push is pinged after at most pingAfter of silence, and a standby after beatAfter.
+	// One that sends heartbeats is pinged only when a beat is overdue.
 	pingAfter = 2500 * time.Millisecond
 	// A peer that does not answer a ping is not relied on: after minPingWait if it was
 	// already suspect and otherwise after routinePingWait, or four round trips if that is longer.
@@ -84,21 +85,22 @@ const (
 	markEvery = 250 * time.Millisecond
 	// skipEvery gathers the items that a host which is behind need not send.
 	skipEvery = 250 * time.Millisecond
-	// followerLate is the age from which the feed yields to all else that a follower lacks.
+	// followerLate is the age from which the feed yields to the items that a follower has asked for.
 	followerLate = time.Second
 	// fedRepairsEvery is the time over which the repairs in a feed are counted.
 	fedRepairsEvery = 5 * time.Second
-	// relayedHintDelay is added for an item that came from another host, which is then
+	// relayedHintDelay is hintDelay for an item that came from another host, which is then
 	// known to have been alive, so that the hint only guards against a cut link.
-	relayedHintDelay = 450 * time.Millisecond
+	relayedHintDelay = 700 * time.Millisecond
+	// A reader's machine acknowledges a push within acknowledgedWithin, and word of that may wait reachedDelay for other traffic. It still comes before the hint is due.
+	acknowledgedWithin = 350 * time.Millisecond
+	reachedDelay       = 150 * time.Millisecond
 	// confirmAfter is how long a write waits to hear that it is replicated before it asks.
 	confirmAfter = 3 * time.Second
 )
 
 // Comparing, retrying and committing.
 const (
-	// compareSoon gathers changes before a comparison that one of them calls for.
-	compareSoon = 100 * time.Millisecond
 	// compareYield is how long the side that did not open a channel leaves it to the other to compare.
 	compareYield = time.Second
 	// compareTimeout restarts a comparison that has made no progress.
@@ -107,16 +109,10 @@ const (
 	copyPatience = 200 * time.Millisecond
 	// turnPatience is how long other peers wait for one that goes first and brings nothing.
 	turnPatience = 2 * time.Second
-	// compareEvery, and up to as long again, repeats the comparison of a scope that has changed.
-	// That must leave time to converge within 60 s.
+	// compareEvery is the longest pause before a scope whose items could not be taken is compared again.
 	compareEvery = 20 * time.Second
 	// diskRetry paces commits while they fail. With the fsync itself, writing resumes within a second of there being room.
 	diskRetry = 500 * time.Millisecond
-	// reportEvery is how often a question that is waiting looks again.
-	reportEvery = 20 * time.Millisecond
-	// retryEvery paces whatever is asked again until it is answered.
-	retryEvery = time.Second
-	maxRetry   = 8 * time.Second
 	// parkFor is how long an item waits for one that it needs.
 	parkFor = 10 * time.Second
 	// Grants that come less than runPause apart are one run. A long one is taken to reach everyone within runSpreadsWithin of its end.
@@ -126,10 +122,6 @@ const (
 	keyPatience = 100 * time.Millisecond
 	// envelopeGap is the longest pause between an epoch's envelopes, after which a host takes their maker to have stopped.
 	envelopeGap = 400 * time.Millisecond
-	// verdictWithin is how long a peer that showed a version waits for the hosts to rule on it.
-	verdictWithin = 20 * time.Second
-	// recountAfter lets the vouches that go with a cut arrive before a device acts on it.
-	recountAfter = time.Second
 	// lazySync is how long what nobody waits for may stay unsynced.
 	lazySync = 10 * time.Second
 	// After commitBurst fsyncs in a row they start commitGap apart, so that a busy peer groups its commits.
@@ -139,11 +131,6 @@ const (
 
 // Catching up.
 const (
-	// backlogPage is how many items are queued, or asked for, at a time. scanPage is how many are looked at under the lock.
-	backlogPage = 4096
-	scanPage    = 32768
-	// readAheadParts is how many parts a reader asks for at a time.
-	readAheadParts = 16
 	// quickFor is how long a large backlog goes with its blobs to a device that is near.
 	quickFor = time.Second
 	// previewPatience is how long a preview waits for another host, and aheadPatience how long a reader waits for an item from it.
@@ -190,46 +177,11 @@ const (
 	feedPatience = 400 * time.Millisecond
 )
 
-// Erasing.
-const (
-	// hostsDecideWithin is how long hosts that are in step may take over an erasure that they hold.
-	hostsDecideWithin = 20 * time.Second
-	// spentEnvelopesStay is how long after a cut or a new epoch a peer drops the envelopes that are spent.
-	spentEnvelopesStay = 30 * time.Second
-	// missingAfter is how long a current host must have lacked a bare item before a device forgets it.
-	missingAfter = 20 * time.Second
-	// leaderWithin is how long one request may take to sign its erasures.
-	leaderWithin = time.Minute
-	// writersSalvageWithin is how long a peer waits for a salvage of just what a version needs, before it copies all.
-	writersSalvageWithin = 5 * time.Second
-	// mergeGrace is how long a device keeps thinned saves that it has built on unseen, to merge its work exactly.
-	mergeGrace = 45 * time.Second
-)
-
 // What the store keeps.
 const (
 	// anchorEvery paces the marking of the store against restores.
 	anchorEvery = 10 * time.Second
 )
-
-// pruneEvery paces the forgetting of archived entries that are no longer in use.
-const pruneEvery = 500 * time.Millisecond
-
-// pageEvery is the pause between the pages of a long recall, or of a review of tombs.
-const pageEvery = time.Millisecond
-
-// For each item of a batch, a document stays in memory so long after a recall and after it is thinned: 40 s and 14 minutes
-// in all. The first is for the order that is being made, and the second because typing that goes on is thinned again.
-const (
-	restAfterRecall   = 5 * time.Millisecond
-	restAfterThinning = 100 * time.Millisecond
-)
-
-// maxArrearsWait is the longest that a connection with history waits for one sweep.
-const maxArrearsWait = time.Second
-
-// archiveRetry is the pause after old versions could not be archived.
-const archiveRetry = 10 * time.Second
 
 // Neighbours.
 const (

@@ -7,6 +7,8 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/history"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -24,7 +26,7 @@ type turn struct {
 
 // taken reports whether another channel has the turn, and if so books a tick for its end.
 func (t *turn) taken(c *channel) bool {
-	return t.holder != nil && t.holder != c && t.lapses < maxLapses && t.holder.link.well() && !c.space.due(later(t.until, t.holder.link.turnsUntil))
+	return t.holder != nil && t.holder != c && t.lapses < maxLapses && t.holder.link.well() && !c.space.due(pace.Later(t.until, t.holder.link.turnsUntil))
 }
 
 func (t *turn) take(c *channel) {
@@ -39,7 +41,7 @@ func (t *turn) take(c *channel) {
 // extend pays for new bytes with time, so that a trickle does not keep the others waiting.
 func (t *turn) extend(c *channel, bytes int) {
 	if l := c.link; t.holder == c {
-		l.turnsUntil = earlier(later(t.until, l.turnsUntil).Add(time.Duration(bytes)*time.Second/turnBytesPerSecond), l.n.now.Add(turnPatience))
+		l.turnsUntil = pace.Earlier(pace.Later(t.until, l.turnsUntil).Add(time.Duration(bytes)*time.Second/turnBytesPerSecond), l.n.now.Add(turnPatience))
 	}
 }
 
@@ -123,21 +125,21 @@ func (t *recordTurn) tickRun() {
 
 // mayStart reports whether a comparison can go ahead. Until a set is in step with a
 // peer that has caught up, those that this node sought out take turns.
-func (cs *comparisons) mayStart(set *itemSet) bool {
+func (cs *comparisons) mayStart(set *history.ItemSet) bool {
 	c := cs.channel
 	s := c.space
 	if s.isPromised(set) {
 		return false
 	}
-	if !c.opener && !s.takesTurns(set) || slices.ContainsFunc(s.channels, func(o *channel) bool { return o.compare.supplies(set) && o.compare.sets[set.slot].settled() }) {
+	if !c.opener && !s.takesTurns(set) || slices.ContainsFunc(s.channels, func(o *channel) bool { return o.compare.supplies(set) && o.compare.sets[set.Slot].settled() }) {
 		return true
 	}
 	// A device cannot preview, so a host does not wait for one.
-	if holder := set.turn.holder; set.turn.taken(c) && holder.compare.supplies(set) && (holder.host || !c.mayPreview()) {
+	if holder := turnOf(set).holder; turnOf(set).taken(c) && holder.compare.supplies(set) && (holder.host || !c.mayPreview()) {
 		return false
 	}
 	if cs.supplies(set) {
-		set.turn.take(c)
+		turnOf(set).take(c)
 	}
 	return true
 }
@@ -145,9 +147,9 @@ func (cs *comparisons) mayStart(set *itemSet) bool {
 // passesOver reports whether to leave the start of a comparison unanswered, and to start one
 // when this node is free to. Two at once would send everything twice. A start that the other end
 // made instead of answering is passed over only for another's turn, or two new hosts would take turns at that without end.
-func (cs *comparisons) passesOver(set *itemSet, instead bool) bool {
+func (cs *comparisons) passesOver(set *history.ItemSet, instead bool) bool {
 	s := cs.channel.space
-	if cs.sets[set.slot].probed {
+	if cs.sets[set.Slot].probed {
 		// The two starts have crossed, and the opener's goes on.
 		return cs.supplies(set) && (cs.channel.opener || s.takesTurns(set) && cs.channel.ours&protocol.Ready == 0)
 	}
@@ -155,14 +157,14 @@ func (cs *comparisons) passesOver(set *itemSet, instead bool) bool {
 }
 
 // supplies reports whether the other end is likely to have all of a set, and to send it.
-func (cs *comparisons) supplies(set *itemSet) bool {
+func (cs *comparisons) supplies(set *history.ItemSet) bool {
 	c := cs.channel
 	return c.shares(set) && c.mode == protocol.Full && c.theirs&protocol.Ready != 0 && c.link.well()
 }
 
 // takesTurns reports whether this node is a host that lets only one peer at a time fill a set.
-func (s *space) takesTurns(set *itemSet) bool {
-	return s.awaitsContent() || s.host && s.fresh.Phase() == freshness.Starting && set.turn.holder != nil
+func (s *space) takesTurns(set *history.ItemSet) bool {
+	return s.awaitsContent() || s.host && s.fresh.Phase() == freshness.Starting && turnOf(set).holder != nil
 }
 
 // awaitsContent reports whether this node is a host that started with an empty or restored store,

@@ -6,6 +6,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/layout"
 	"harborline/internal/sync/protocol"
 )
 
@@ -35,7 +36,7 @@ func (u *unchecked) set(named [][]identity.DeviceID) {
 		return
 	}
 	u.named = named
-	b := append(meta(tagUnchecked, u.space.id, 0), byte(len(named)))
+	b := append(layout.Meta(layout.TagUnchecked, u.space.id, 0), byte(len(named)))
 	for _, peers := range named {
 		b = flat.AppendKeys(b, peers)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/store"
 )
@@ -21,14 +22,14 @@ type VerifyReport struct {
 // peers to replace the damaged ones. The rest are repaired when a copy is in reach.
 func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 	var report VerifyReport
-	var damaged []*entry
+	var damaged []*history.Entry
 	var failure error
-	for _, sc := range n.scopes() {
-		n.eachStored(sc, new(uint64), everySeq, func(e *entry) bool { return !e.dispensable() }, func(at location) bool {
+	for _, sc := range n.history.Scopes() {
+		n.history.EachStored(sc, new(uint64), history.EverySeq, func(e *history.Entry) bool { return !e.Dispensable() }, func(at history.Location) bool {
 			report.Items++
 			blobs, err := n.verify(at)
 			if report.Blobs += blobs; errors.Is(err, ErrDamaged) {
-				damaged = append(damaged, at.entry)
+				damaged = append(damaged, at.Entry)
 			} else if !errors.Is(err, ErrNotFound) && !errors.Is(err, errMoved) {
 				failure = cmp.Or(err, ctx.Err())
 			}
@@ -48,7 +49,7 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 	patience, cancel := context.WithTimeout(ctx, parkFor)
 	defer cancel()
 	_ = n.wait(patience, func() (*broadcast, error) {
-		damaged = slices.DeleteFunc(damaged, func(e *entry) bool { return !e.damaged })
+		damaged = slices.DeleteFunc(damaged, func(e *history.Entry) bool { return !e.Damaged })
 		if report.Repaired = report.Damaged - lost - len(damaged); len(damaged) == 0 || n.cfg.NeverWait {
 			return nil, nil
 		}
@@ -66,12 +67,12 @@ func (n *Node) lostItems() (count int) {
 			count += s.loader.lost.Len()
 		}
 		waiting := map[item.ID]bool{}
-		for _, list := range s.stranded {
+		for _, list := range s.Stranded {
 			for _, st := range list {
-				waiting[st.item.ID] = true
+				waiting[st.Item.ID] = true
 			}
 		}
-		for lacked := range s.stranded {
+		for lacked := range s.Stranded {
 			if !waiting[lacked] {
 				count++
 			}
@@ -81,14 +82,14 @@ func (n *Node) lostItems() (count int) {
 }
 
 // verify rehashes one item, and counts its blobs that are here.
-func (n *Node) verify(at location) (blobs int, _ error) {
+func (n *Node) verify(at history.Location) (blobs int, _ error) {
 	it, payload, err := n.Reader.read(at)
 	switch {
 	case err != nil:
 		return 0, err
-	case at.bare && it.Verify() == nil:
+	case at.Bare && it.Verify() == nil:
 		return 0, nil
-	case at.bare, it.CheckPayload(payload) != nil:
+	case at.Bare, it.CheckPayload(payload) != nil:
 		return 0, n.Reader.unreadable(at, store.ErrCorrupt)
 	}
 	return len(it.Blobs), nil

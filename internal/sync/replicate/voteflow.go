@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/collect"
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/votes"
@@ -25,6 +26,8 @@ type voteFlow struct {
 	askedAsHost bool
 	// wanted is set once the other end has asked, and owed until it has been answered.
 	wanted, owed bool
+	// heardHeads is set if the other end has said what it holds, since this end last explained anything.
+	heardHeads bool
 	// has is the latest serial of each voter that the other end is known to have. Up to through, it lacks none.
 	has, through map[identity.DeviceID]uint64
 	// explained is how many records were void when the other end was last sent the votes that show it.
@@ -55,9 +58,13 @@ func (f *voteFlow) explain() {
 		f.name(s.graph.Void())
 		s.review.share(c)
 	}
-	if c.membership == authority.Former && c.records.announce { // It gets no votes, and may hold some already.
-		f.name(slices.DeleteFunc(slices.Clone(s.graph.Void()), func(id authority.RecordID) bool { return !s.graph.Covers(c.records.removal, id) }))
+	// A former member gets no votes, and may hold void records already. With a void grant in force, it takes itself for a member, or another cut for its removal.
+	if c.membership == authority.Former && (c.records.announce || f.heardHeads) {
+		f.name(slices.DeleteFunc(slices.Clone(s.graph.Void()), func(id authority.RecordID) bool {
+			return !s.graph.Covers(c.records.removal, id) && (!isGrant(s.graph.Record(id)) || !s.graph.Covers(c.records.known, id))
+		}))
 	}
+	f.heardHeads = false
 }
 
 // giveBack returns its latest vote to a lone host that is no witness. It may have been rolled back,
@@ -101,9 +108,9 @@ func (f *voteFlow) awaited() bool { return f.owed || f.wanted && f.channel.host 
 
 // noteHad follows a vote's passing in either direction.
 func (f *voteFlow) noteHad(v *votes.Vote) {
-	put(&f.has, v.Voter, max(f.has[v.Voter], v.Serial))
+	collect.Put(&f.has, v.Voter, max(f.has[v.Voter], v.Serial))
 	if v.Follows <= f.through[v.Voter] {
-		put(&f.through, v.Voter, max(f.through[v.Voter], v.Serial))
+		collect.Put(&f.through, v.Voter, max(f.through[v.Voter], v.Serial))
 	}
 }
 
@@ -167,8 +174,8 @@ func (f *voteFlow) onWantVotes(m *protocol.WantVotes) {
 	f.wanted, f.owed = true, true
 	for _, mark := range m.After {
 		if f.channel.space.graph.Membership(mark.Voter) != authority.Stranger { // Made-up voters would take memory without end.
-			put(&f.has, mark.Voter, max(f.has[mark.Voter], mark.Serial))
-			put(&f.through, mark.Voter, max(f.through[mark.Voter], mark.Serial))
+			collect.Put(&f.has, mark.Voter, max(f.has[mark.Voter], mark.Serial))
+			collect.Put(&f.through, mark.Voter, max(f.through[mark.Voter], mark.Serial))
 		}
 	}
 	f.channel.wake()
@@ -208,7 +215,7 @@ func (f *voteFlow) answer() {
 	for _, v := range list {
 		f.noteHad(v)
 		if c.host { // This end may lack the one before it too.
-			put(&f.through, v.Voter, v.Serial)
+			collect.Put(&f.through, v.Voter, v.Serial)
 		}
 	}
 	f.put(list, f.owed && !more)

@@ -8,6 +8,8 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/layout"
+	"harborline/internal/sync/terms"
 	"harborline/internal/sync/votes"
 )
 
@@ -38,7 +40,7 @@ func (h *hostHistory) note(g *authority.Graph, r *authority.Record) (change fres
 		return change
 	}
 	if change = freshness.Changed(h.hosts, g.Hosts()); !change.IsZero() {
-		h.terms, h.hosts = append(h.terms, votes.Term{Hosts: h.hosts, EndedBy: r.ID()}), g.Hosts()
+		h.terms, h.hosts = append(h.terms, votes.Term{Hosts: h.hosts, EndedBy: r.ID(), Maker: g.Maker(r)}), g.Hosts()
 	}
 	return change
 }
@@ -154,14 +156,15 @@ func (vo *voting) cast() {
 	}
 	own := vo.book.Latest(n.self)
 	decides := vo.decides(n.self)
-	if vo.subject == (authority.RecordID{}) || !decides && !s.tightenings.owesWord(own) {
+	if vo.subject == (authority.RecordID{}) || !decides && !s.terms().OwesWord(own) {
 		vo.due = false
 		return
 	}
 	if decides && (!s.pending.mayVote() || s.putOff.any() || own == nil && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.votes.mayHaveOwn() })) {
 		return
 	}
-	v := votes.Vote{Disk: n.diskID(), Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void(), Adopts: true}
+	v := votes.Vote{Disk: n.diskID(), Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Adopts: true}
+	v.Void = slices.Concat(s.graph.Void(), s.late.canvass.voided(s, own))
 	if s.membership == authority.Former && (own == nil || own.Disk != v.Disk || own.Among == votes.UnknownHosts) {
 		v.Among = votes.UnknownHosts // It may have confirmed more than it is given back, which is only the past of its dismissal.
 	}
@@ -212,7 +215,7 @@ func (vo *voting) take(list []*votes.Vote) {
 		if vo.wants(v) && vo.book.Add(v, vo.keepsHistory() && vo.decides(v.Voter)) {
 			news = true
 			// This node's word that it has a record waits for its own vote. One that a crash took would be cast again, with a later time.
-			if ref, err := s.n.disk.append(v.AppendTo(meta(tagVote, s.id, v.Size()))); err == nil && v.Voter == s.n.self {
+			if ref, err := s.n.disk.append(v.AppendTo(layout.Meta(layout.TagVote, s.id, v.Size()))); err == nil && v.Voter == s.n.self {
 				s.pending.lastRecord = ref
 			}
 			vo.due = vo.due || v.Voter == s.n.self // It may be from before the store was lost.
@@ -226,7 +229,7 @@ func (vo *voting) take(list []*votes.Vote) {
 		s.pending.recheck()
 	}
 	s.pending.countVotes()
-	s.evidence.reconsider()
+	s.Evidence.Reconsider()
 	for _, c := range s.channels {
 		if c.votes.awaited() || c.host && !s.host {
 			c.wake()
@@ -251,4 +254,8 @@ func (c *channel) knownHost() bool { return c.host && !c.space.pending.doubts(c.
 // knowsAHost reports whether such a host is in reach. While routes are being chosen, only those chosen so far count.
 func (s *space) knowsAHost() bool {
 	return slices.ContainsFunc(s.channels, func(c *channel) bool { return (c.wanted || !c.opener) && c.knownHost() && c.link.well() })
+}
+
+func (s *space) terms() terms.View {
+	return terms.View{Tightenings: &s.tightenings, Graph: s.graph, Votes: &s.voting.book, Self: s.n.self, Membership: s.membership, Now: s.n.now}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/base/agenda"
+	"harborline/internal/sync/pace"
 )
 
 // linkWatch looks over all of a node's links.
@@ -31,7 +32,7 @@ func (lw *linkWatch) testAll() {
 	}
 }
 
-func (lw *linkWatch) next() time.Time { return earlier(lw.routineAt, lw.looks.Next()) }
+func (lw *linkWatch) next() time.Time { return pace.Earlier(lw.routineAt, lw.looks.Next()) }
 
 func (lw *linkWatch) tick() {
 	n := lw.node
@@ -62,14 +63,14 @@ func (l *Link) look() {
 	if n.reached(lv.pongBy) {
 		lv.setStalled(true)
 	}
-	l.bookLook()
+	lv.ageWord()
 }
 
 // bookLook follows a change of one of the link's deadlines.
 func (l *Link) bookLook() {
-	at := l.flushAt
+	at := pace.Earlier(l.flushAt, l.liveness.doubtAt())
 	if !l.liveness.stalled {
-		at = earlier(at, l.liveness.pongBy)
+		at = pace.Earlier(at, l.liveness.pongBy)
 	}
 	if l.nextLook.Cancel(); !at.IsZero() && !l.closed {
 		l.nextLook.Book(at)

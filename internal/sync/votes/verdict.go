@@ -50,12 +50,19 @@ func (e Electorate) awaits(g *authority.Graph, id authority.RecordID) bool {
 type Term struct {
 	Hosts   []identity.DeviceID
 	EndedBy authority.RecordID
+	// Maker is the device that made that record.
+	Maker identity.DeviceID
 	// resumedBy is the record that began the term, if an earlier one had the same hosts. Only that tells their votes apart.
 	resumedBy authority.RecordID
 }
 
 func (t Term) sameHosts(other Term) bool {
 	return len(t.Hosts) == len(other.Hosts) && !slices.ContainsFunc(t.Hosts, func(host identity.DeviceID) bool { return !slices.Contains(other.Hosts, host) })
+}
+
+// endedBefore reports whether a record's signer had seen the term end.
+func (t Term) endedBefore(g *authority.Graph, id authority.RecordID) bool {
+	return t.EndedBy != id && g.Covers([]authority.RecordID{id}, t.EndedBy)
 }
 
 // opposed reports whether a voter, in a vote that was cast in one of some terms, had ender and not the record that it makes late.
@@ -87,10 +94,11 @@ func (v *Vote) countsIn(terms []Term, g *authority.Graph, ender authority.Record
 
 // beyondJudging reports whether a removal may have been confirmed where no vote can show it, before ender was:
 //
-//  1. the space has no hosts, or got its first ones after ender; or
-//  2. a recovery key gave up hosts that the removal had not seen go, and most of those have not opposed it.
+//  1. the space has no hosts;
+//  2. the removal had not seen the first hosts, and a device of that time may have had it before it heard of them; or
+//  3. a recovery key gave up hosts that the removal had not seen go, and most of those have not opposed it.
 //
-// Neither turns on the hosts that the removal cites, so its signer cannot choose to have no judges.
+// Its signer can cite an old past, and so choose rule 2. That ends when all those devices have heard, which ender's maker is told to wait for.
 func (b *Book) beyondJudging(e Electorate, g *authority.Graph, r *authority.Record, ender authority.RecordID) bool {
 	if !g.OnlyRemoves(r) {
 		return false
@@ -101,7 +109,7 @@ func (b *Book) beyondJudging(e Electorate, g *authority.Graph, r *authority.Reco
 	for i, t := range e.Earlier {
 		switch end := g.Record(t.EndedBy); {
 		case end == nil || g.Covers(r.Seen(), t.EndedBy):
-		case len(t.Hosts) == 0 && g.Covers([]authority.RecordID{t.EndedBy}, ender):
+		case len(t.Hosts) == 0 && b.mayPredate(terms[i:], g, r.ID(), ender):
 			return true
 		case end.Warrant() == authority.Recovered:
 			if !most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, terms[i:], g, r, ender) }) {
@@ -112,6 +120,24 @@ func (b *Book) beyondJudging(e Electorate, g *authority.Graph, r *authority.Reco
 	return false
 }
 
+// mayPredate applies rule 2 to a term without hosts, which is followed by the rest. Each device of that time votes when it hears of the hosts.
+// Only hosts get those votes, and they outlast the voters, so it is enough that most of them have taken the record.
+// Hosts whose term ended before ender was made do not count: the first of several that are appointed together would decide alone.
+func (b *Book) mayPredate(terms []Term, g *authority.Graph, id, ender authority.RecordID) bool {
+	first := terms[0]
+	mayHaveHad := func(device identity.DeviceID) bool {
+		v := b.Latest(device)
+		lacked := v != nil && v.legible(g) && v.Covers(g, first.EndedBy) && !v.supports(g, id)
+		return !lacked && device != first.Maker && g.MayBeUnaware(device, first.EndedBy)
+	}
+	took := func(t Term) bool { return !t.endedBefore(g, ender) && most(t.Hosts, b.supporterOf(g, id)) }
+	return slices.ContainsFunc(g.Members(), mayHaveHad) || slices.ContainsFunc(terms, took)
+}
+
+func (b *Book) supporterOf(g *authority.Graph, id authority.RecordID) func(identity.DeviceID) bool {
+	return func(voter identity.DeviceID) bool { v := b.Latest(voter); return v != nil && v.supports(g, id) }
+}
+
 // opposedByMost reports whether most hosts of some term opposed a record. A vote from after that term counts only if the
 // change that ended it had seen the ender. Otherwise the next hosts may have confirmed the record without them, and
 // an ender that claims an old past could choose its own judges. Only the present hosts judge by a withdrawal:
@@ -120,7 +146,7 @@ func (b *Book) opposedByMost(e Electorate, g *authority.Graph, r *authority.Reco
 	var among []Term
 	withdrawal := slices.Contains(g.Withdrawals(r), ender)
 	for i, t := range slices.Backward(append(slices.Clip(e.Earlier), Term{Hosts: e.Hosts})) {
-		if t.EndedBy != ender && g.Covers([]authority.RecordID{ender}, t.EndedBy) { // These hosts had gone before the ender was made.
+		if t.endedBefore(g, ender) {
 			break
 		}
 		if !g.Covers([]authority.RecordID{t.EndedBy}, ender) {
@@ -135,6 +161,12 @@ func (b *Book) opposedByMost(e Electorate, g *authority.Graph, r *authority.Reco
 		}
 	}
 	return false
+}
+
+// awaitsSignature reports whether a record appoints a host, and ender only relays the notice that retires its signer. Whoever signs that retire decides whether the host stays.
+func awaitsSignature(g *authority.Graph, r *authority.Record, ender authority.RecordID) bool {
+	end := g.Record(ender)
+	return r.Appoints() && end.Kind() == authority.KindRetire && !g.Reviewed(end.Chain())
 }
 
 func most(voters []identity.DeviceID, test func(identity.DeviceID) bool) bool {
@@ -155,10 +187,10 @@ func most(voters []identity.DeviceID, test func(identity.DeviceID) bool) bool {
 func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verdict {
 	id, all := r.ID(), g.Enders(r)
 	enders := slices.DeleteFunc(slices.Clone(all), func(ender authority.RecordID) bool { return b.beyondJudging(e, g, r, ender) })
-	supports := func(voter identity.DeviceID) bool { v := b.Latest(voter); return v != nil && v.supports(g, id) }
+	supports := b.supporterOf(g, id)
 	knowsVoid := func(voter identity.DeviceID) bool { v := b.Latest(voter); return v != nil && lists(v.Void, id) }
 	ownerOpposed := func(ender authority.RecordID) bool {
-		return slices.ContainsFunc(e.Owners, func(owner identity.DeviceID) bool {
+		return !awaitsSignature(g, r, ender) && slices.ContainsFunc(e.Owners, func(owner identity.DeviceID) bool {
 			return b.opposed(owner, []Term{{}}, g, r, ender)
 		})
 	}

@@ -141,6 +141,12 @@ func (t *Table[P]) Overtake(by P, named time.Time) {
 	}
 }
 
+// GiveUpOn has all that a peer has named so far asked for now, since its usual way has failed.
+func (t *Table[P]) GiveUpOn(now time.Time, by P) {
+	t.Overtake(by, now.Add(1))
+	t.askBy(now)
+}
+
 // Pass is Overtake for an item in the table, which has come by its usual way.
 func (t *Table[P]) Pass(id item.ID, by P) {
 	if row := t.items.byID[id]; row != nil {

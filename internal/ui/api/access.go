@@ -18,7 +18,7 @@ func accessRoutes() []route {
 			return p.Access.Grant(ctx, req)
 		}),
 		change("/v1/revoke", "Revoke access, or preview that", func(p *peer.Peer, ctx context.Context, req client.RevokeRequest) (client.Revocation, error) {
-			return p.Access.Revoke(ctx, req)
+			return peer.Combined{Peer: p}.Revoke(ctx, req)
 		}),
 		get("/v1/can", "Say whether a person has a level, and why",
 			[]param{{"who", "A contact's name, a person ID, a card, or me.", true}, {"level", "hold, read, comment, write or admin.", true}, targetParam},
@@ -50,12 +50,12 @@ func accessRoutes() []route {
 				graph, err := c.peer.Access.Graph(c.ctx, c.query.Get("target"))
 				return graph, c.dated(graph.Freshness, err)
 			}),
-		get("/v1/late-cuts", "List cuts signed by someone who has been cut", []param{spaceParam},
+		get("/v1/late-cuts", "List revocations signed by someone already removed", []param{spaceParam},
 			func(c *call) ([]client.LateCut, error) { return c.peer.Access.LateCuts(c.query.Get("space")) }),
-		change("/v1/late-cuts/review", "Agree with a late cut, or turn it down", func(p *peer.Peer, ctx context.Context, req client.LateCutReview) (client.ReviewedCut, error) {
+		change("/v1/late-cuts/review", "Agree with a late revocation, or turn it down", func(p *peer.Peer, ctx context.Context, req client.LateCutReview) (client.ReviewedCut, error) {
 			return p.Access.ReviewLateCut(ctx, req)
 		}),
-		change("/v1/reissue", "Grant again what late cuts took", func(p *peer.Peer, ctx context.Context, req client.ReissueRequest) (client.Reissued, error) {
+		change("/v1/reissue", "Grant again what late revocations took", func(p *peer.Peer, ctx context.Context, req client.ReissueRequest) (client.Reissued, error) {
 			return p.Access.Reissue(ctx, req)
 		}),
 		{

@@ -12,6 +12,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/local/apitypes"
+	"harborline/internal/base/memshare"
 	"harborline/internal/peer"
 	"harborline/internal/ui/apijson"
 )
@@ -115,11 +116,11 @@ func statusOf(code client.Code) int {
 		return http.StatusNotFound
 	case client.CodeForbidden:
 		return http.StatusForbidden
-	case client.CodeAmbiguous, client.CodeExists, client.CodeConflict, client.CodeStillHasAccess, client.CodeHeld, client.CodeMoved:
+	case client.CodeAmbiguous, client.CodeExists, client.CodeConflict, client.CodeStillHasAccess, client.CodeHeld, client.CodeMoved, client.CodeInDoubt:
 		return http.StatusConflict
 	case client.CodeFull:
 		return http.StatusInsufficientStorage
-	case client.CodeNoKey, client.CodeDamaged, client.CodeUnavailable:
+	case client.CodeNoKey, client.CodeDamaged, client.CodeUnavailable, client.CodeUpgrade:
 		return http.StatusServiceUnavailable
 	case client.CodeTimeout:
 		return http.StatusGatewayTimeout
@@ -129,7 +130,9 @@ func statusOf(code client.Code) int {
 }
 
 func badBody(err error) error {
-	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+	if errors.Is(err, memshare.ErrPaused) {
+		return err
+	} else if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return client.Errorf(client.CodeTooLarge, "the request is larger than %d bytes", tooLarge.Limit)
 	}
 	return client.Errorf(client.CodeInvalid, "the request's body is malformed: %v", err).

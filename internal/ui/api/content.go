@@ -19,7 +19,7 @@ func (c *call) sendContent(content *locate.Content) error {
 	} else if err := c.takeBuffers(content.Size); err != nil {
 		return err
 	}
-	w := &heldAnswer{ResponseWriter: c.w, header: http.Header{}, status: http.StatusOK}
+	w := &heldAnswer{ResponseWriter: pausableAnswer{c.w, c}, header: http.Header{}, status: http.StatusOK}
 	header := w.header
 	// A browser behind the web app must never render a colleague's bytes as a page.
 	header.Set("Content-Type", client.ContentBinary)

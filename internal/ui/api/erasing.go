@@ -12,6 +12,9 @@ func erasingRoutes() []route {
 		change("/v1/erase", "Destroy a document or one version on every peer", func(p *peer.Peer, ctx context.Context, req client.EraseRequest) (client.Erased, error) {
 			return p.Erasing.Erase(ctx, req)
 		}),
+		change("/v1/redact", "List the places of a story that have some words, or take the words out of them", func(p *peer.Peer, ctx context.Context, req client.RedactRequest) (client.Redaction, error) {
+			return p.Redacting.Redact(ctx, req)
+		}),
 		change("/v1/scopes/delete", "Destroy all that is in a space or group on every peer", func(p *peer.Peer, ctx context.Context, req client.DeleteScopeRequest) (client.Erased, error) {
 			return p.DeleteScope(ctx, req)
 		}),

@@ -18,7 +18,7 @@ func (r route) dating() dating {
 	case "GET /healthz", "GET /metrics", "GET /v1/openapi.json", "GET /v1/settings", "GET /v1/network", "GET /v1/drain", "GET /v1/blob", "GET /v1/blobs",
 		"GET /v1/identity", "GET /v1/devices", "GET /v1/contacts", "GET /v1/contacts/safety-code", "GET /v1/invitations", "GET /v1/notices",
 		"GET /v1/folders", "GET /v1/unsaved", "GET /v1/unsaved/content", "GET /v1/following", "GET /v1/following/content",
-		"GET /v1/status", "GET /v1/state", "GET /v1/events":
+		"GET /v1/nearby", "GET /v1/nearby/code", "GET /v1/release", "GET /v1/status", "GET /v1/state", "GET /v1/events":
 		return nil
 	case "GET /v1/can", "GET /v1/who", "GET /v1/access-log", "POST /v1/past-readers", "GET /v1/graph", "GET /v1/late-cuts", "GET /v1/records",
 		"GET /v1/spaces", "GET /v1/scopes", "GET /v1/scope", "GET /v1/owners", "GET /v1/hosts", "GET /v1/relays", "GET /v1/lease", "GET /v1/comments/people":

@@ -2,12 +2,17 @@ package api
 
 import (
 	"io"
+	"net/http"
+	"time"
 
 	"harborline/internal/base/memshare"
 )
 
 // admit waits for the buffers that the request's body needs.
 func (c *call) admit() error {
+	if c.r.ContentLength < 0 || c.r.ContentLength > smallBody {
+		c.r.Body = pausableBody{c.r.Body, c}
+	}
 	if c.r.ContentLength < 0 {
 		return c.take(memshare.Buffers, streamBuffers)
 	}
@@ -28,4 +33,27 @@ func (c *call) take(use memshare.Use, n int64) error {
 		_, _ = io.Copy(io.Discard, c.r.Body) // A caller that is still sending would miss the answer.
 	}
 	return err
+}
+
+// awaitCaller runs a read or a write that another request may end, if the caller has paused.
+func (c *call) awaitCaller(setDeadline func(*http.ResponseController, time.Time) error, transfer func() (int, error)) (int, error) {
+	return memshare.AwaitCaller(c.ctx, func() { _ = setDeadline(http.NewResponseController(c.w), time.Now()) }, transfer) // Without a deadline it ends when it goes on.
+}
+
+type pausableBody struct {
+	io.ReadCloser
+	call *call
+}
+
+func (b pausableBody) Read(p []byte) (int, error) {
+	return b.call.awaitCaller((*http.ResponseController).SetReadDeadline, func() (int, error) { return b.ReadCloser.Read(p) })
+}
+
+type pausableAnswer struct {
+	http.ResponseWriter
+	call *call
+}
+
+func (a pausableAnswer) Write(p []byte) (int, error) {
+	return a.call.awaitCaller((*http.ResponseController).SetWriteDeadline, func() (int, error) { return a.ResponseWriter.Write(p) })
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -132,5 +133,79 @@ func TestAWriteThatWaitsForOtherPeersHoldsNoMemory(t *testing.T) {
 	case <-answered:
 		t.Error("the write did not wait")
 	default:
+	}
+}
+
+func TestAPausedTransferGivesWayToOneThatWaits(t *testing.T) {
+	ana, doc := desk(t)
+	put(t, ana, doc, bytes.NewReader(noise(32<<20)))
+	server := httptest.NewServer(api.HandlerWithin(ana.Running, memshare.NewPool(1, 1, 3*time.Second)))
+	defer server.Close()
+	url := server.URL + "/v1/content?scope=" + doc.Scope
+	upload := func(path string, body io.Reader) int {
+		r, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, url+"&wait=local&path="+path, body)
+		answer, err := server.Client().Do(r)
+		if err != nil {
+			return 0
+		}
+		defer answer.Body.Close()
+		return answer.StatusCode
+	}
+
+	download, err := server.Client().Get(url + "&path=draft")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer download.Body.Close()
+	if status := upload("a", bytes.NewReader(noise(1<<20))); status != http.StatusOK {
+		t.Errorf("beside a paused download: %d", status)
+	}
+	if _, err := io.Copy(io.Discard, download.Body); err == nil {
+		t.Error("the download that gave way passes for whole")
+	}
+
+	body, sender := io.Pipe()
+	defer sender.Close()
+	paused := make(chan int)
+	go func() { paused <- upload("b", body) }()
+	if _, err := sender.Write(noise(32 << 20)); err != nil { // More than the sockets hold, so it has its share.
+		t.Fatal(err)
+	}
+	if status := upload("c", bytes.NewReader(noise(1<<20))); status != http.StatusOK {
+		t.Errorf("beside a paused upload: %d", status)
+	}
+	if _ = sender.Close(); <-paused == http.StatusOK {
+		t.Error("the upload that gave way passes for whole")
+	}
+}
+
+func TestASlowUploadToThePublicHoldsUpNoOther(t *testing.T) {
+	ana, doc := desk(t)
+	space, err := authority.ParseSpaceID(doc.Scope)
+	if err != nil {
+		t.Fatal(err)
+	}
+	handler, text := api.HandlerWithin(ana.Running, memshare.NewPool(1<<30, 1, 5*time.Second)), bytes.Repeat([]byte("a "), 2<<20)
+	publish := func(path string, body io.Reader) *httptest.ResponseRecorder {
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/content?wait=local&confirmed=true&scope="+space.Public().String()+"&path="+path, body))
+		return w
+	}
+	body, sender := io.Pipe()
+	slow := make(chan *httptest.ResponseRecorder)
+	go func() { slow <- publish("slow", body) }()
+	if _, err := sender.Write(text); err != nil {
+		t.Fatal(err)
+	}
+	if w := publish("quick", bytes.NewReader(text)); w.Code != http.StatusOK {
+		t.Errorf("beside a slow upload: %s", w.Body)
+	}
+	_ = sender.Close()
+	if w := <-slow; w.Code != http.StatusOK {
+		t.Fatalf("the slow upload: %s", w.Body)
+	}
+	w := httptest.NewRecorder()
+	if handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/v1/content?path=slow&scope="+space.Public().String(), nil)); !bytes.Equal(w.Body.Bytes(), text) {
+		t.Errorf("it reads back as %d other bytes", w.Body.Len())
 	}
 }

@@ -41,12 +41,18 @@ func operatorRoutes() []route {
 			func(p *peer.Peer, ctx context.Context, req client.DrainRequest) (client.Drain, error) {
 				return p.Drain.Set(ctx, req)
 			}),
+		get("/v1/hosted", "The spaces that a community peer stores, largest first", nil,
+			func(c *call) (client.Hosted, error) { return c.peer.Operator.Hosted() }),
+		change("/v1/hosted/drop", "Have a community peer give up a space, or stop serving a public page",
+			func(p *peer.Peer, ctx context.Context, req client.DropRequest) (client.Dropped, error) {
+				return p.Operator.Drop(ctx, req)
+			}),
 		get("/v1/network", "The community peers that this peer knows of",
-			[]param{{"health", "true: on a community peer, add what each says of itself.", false}},
+			[]param{{"health", "true: on a community peer or a keeper's device, add what each says of itself.", false}},
 			func(c *call) (client.Network, error) {
 				var err error
 				if c.flag(&err, "health") {
-					return c.peer.Monitor.AddTo(c.ctx, c.peer.Network.Describe())
+					return c.peer.NetworkHealth(c.ctx)
 				}
 				return c.peer.Network.Describe(), err
 			}),

@@ -8,6 +8,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/peer"
+	"harborline/internal/sync/item"
 	"harborline/internal/ui/gateway"
 )
 
@@ -20,6 +21,11 @@ func publishingRoutes() []route {
 			func(c *call) ([]client.Publication, error) { return c.peer.Publications(c.query.Get("space")) }),
 		get("/v1/publication", "The public copy of a document", docParams,
 			func(c *call) (client.Publication, error) { return c.peer.Publishing.PublicCopy(c.doc()) }),
+		{
+			method: http.MethodGet, path: "/v1/publication/preview", summary: "The bytes that publishing a version would give the public; supports Range",
+			params: with(docParams, versionParam), out: body{contentType: client.ContentBinary},
+			handle: servePreview,
+		},
 		post("/v1/publications/withdraw", "Take a public document back", func(p *peer.Peer, ctx context.Context, req client.WithdrawRequest) (client.Written, error) {
 			return p.Publishing.Withdraw(ctx, req)
 		}),
@@ -37,6 +43,14 @@ func publishingRoutes() []route {
 			handle: serveFollowed,
 		},
 	}
+}
+
+func servePreview(c *call) error {
+	content, err := c.peer.Documents.PreviewPublic(c.ctx, c.doc(), c.query.Get("version"))
+	if err != nil {
+		return err
+	}
+	return c.sendContent(content)
 }
 
 func serveFollowed(c *call) error {
@@ -61,6 +75,19 @@ func (s *Server) startGateway(ctx context.Context, p *peer.Peer) error {
 		return client.Errorf(client.CodeUnavailable, "cannot serve the gateway: %v", err).
 			WithHint("pass another address with --gateway, or `--gateway off`")
 	}
-	s.start(ctx, gateway.Limit(tcp), gateway.New(p.Window()))
+	var elsewhere gateway.Source
+	if p.IsGatewayForAll() {
+		elsewhere = func(ctx context.Context, resource item.ResourceID) (*gateway.File, error) {
+			if p.HasDropped(resource) {
+				return nil, nil
+			}
+			visit, err := p.Following.Visit(ctx, resource)
+			if client.CodeOf(err) == client.CodeNotFound {
+				return nil, nil
+			}
+			return &gateway.File{ReadSeeker: visit, Path: visit.Path, Version: visit.Version.String()}, err
+		}
+	}
+	s.start(ctx, gateway.Limit(tcp), gateway.New(p.Window(), elsewhere))
 	return nil
 }

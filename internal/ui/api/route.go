@@ -31,9 +31,12 @@ func allRoutes() []route {
 		spaceRoutes(),
 		accessRoutes(),
 		ownerRoutes(),
+		memberRoutes(),
+		teamRoutes(),
 		documentRoutes(),
 		writeRoutes(),
 		treeRoutes(),
+		pageRoutes(),
 		erasingRoutes(),
 		commentRoutes(),
 		inboxRoutes(),
@@ -43,9 +46,12 @@ func allRoutes() []route {
 		folderRoutes(),
 		unsavedRoutes(),
 		bundleRoutes(),
+		offlineRoutes(),
+		nearbyRoutes(),
 		eventRoutes(),
 		operatorRoutes(),
 		monitorRoutes(),
+		releaseRoutes(),
 	)
 }
 

@@ -11,7 +11,7 @@ func spaceRoutes() []route {
 	return []route{
 		getList("/v1/spaces", "List the spaces", nil, func(s client.Space) string { return s.Space }, "space",
 			func(c *call) ([]client.Space, error) { return c.peer.Spaces(), nil }),
-		post("/v1/spaces", "Create a space", func(p *peer.Peer, ctx context.Context, req client.SpaceRequest) (client.Space, error) {
+		change("/v1/spaces", "Create a space", func(p *peer.Peer, ctx context.Context, req client.SpaceRequest) (client.Space, error) {
 			return p.Spaces.Create(ctx, req)
 		}),
 		change("/v1/groups", "Create a group", func(p *peer.Peer, ctx context.Context, req client.ScopeRequest) (client.Scope, error) {

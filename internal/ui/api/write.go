@@ -107,7 +107,7 @@ func writeRoutes() []route {
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				return c.peer.Documents.Decline(c.ctx, c.doc(), c.query.Get("version"), opts)
 			}),
-		waiting(http.MethodPost, "/v1/settle", "Join concurrent versions, with a conflict copy of what does not merge", changeParams, body{},
+		waiting(http.MethodPost, "/v1/settle", "Merge concurrent versions, with a conflict copy of what does not merge", changeParams, body{},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				return c.peer.Documents.Settle(c.ctx, c.doc(), opts)
 			}),

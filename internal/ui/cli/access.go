@@ -119,7 +119,7 @@ func (w whoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 
 type grantsCmd struct {
 	Space string `arg:"" complete:"scope"`
-	All   bool   `help:"Include the grants that were cut."`
+	All   bool   `help:"Include the grants that have ended."`
 }
 
 func (g grantsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -146,7 +146,7 @@ func (g grantsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	descend("")
 	return list(e, shown, "Nobody but the owners has been let in.", func(grant client.Grant) []string {
 		indent := strings.Repeat("  ", min(depth[grant.Grant]-1, 16))
-		return []string{indent + describeGrant(graph.Names, grant), marks(when(grant.CanShare, "can share"), when(!grant.Live, "cut")), grant.Grant}
+		return []string{indent + describeGrant(graph.Names, grant), marks(when(grant.CanShare, "can share"), when(!grant.Live, "ended")), grant.Grant}
 	})
 }
 

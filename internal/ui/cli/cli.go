@@ -21,7 +21,6 @@ import (
 
 // Process is what a command sees of the process that it runs in.
 type Process struct {
-	Version        string
 	Args           []string
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
@@ -58,7 +57,7 @@ func Main(ctx context.Context, p Process) int {
 	answered := false // by --help
 	parser := kong.Must(grammar.Interface(),
 		kong.Name("harborline"),
-		kong.Description("A peer-to-peer document network with computed access.\n\n"+
+		kong.Description("Share documents with colleagues, encrypted and with no central server.\n\n"+
 			"SCOPE is SPACE[/GROUP...], by name or ID. DOC is SCOPE:PATH. WHO is a contact's name, a person ID, a card or \"me\"."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true}),
 		kong.Writers(p.Stdout, p.Stderr),

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 
+	"harborline/client"
 	"harborline/internal/ui/cluster"
 	"harborline/internal/ui/demo"
 )
@@ -64,6 +65,7 @@ func (demoCmd) Run(ctx context.Context, e *env) error {
 	if err != nil {
 		return err
 	}
+	ctx = client.OnStale(ctx, func(client.Freshness) {}) // The demo asks peers that it has put out of date itself.
 	var lines []demo.Line
 	err = demo.Play(ctx, self, func(line demo.Line) {
 		lines = append(lines, line)

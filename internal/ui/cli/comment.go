@@ -134,7 +134,7 @@ func (l commentListCmd) Run(ctx context.Context, e *env, c *client.Client) error
 		e.note("No comments.")
 	}
 	if comments.SetAside > 0 {
-		e.note("This leaves out %s set aside for review. See `harborline set-aside`.", count(comments.SetAside, "comment"))
+		e.note("This leaves out %s set aside for review. See `harborline inbox set-aside`.", count(comments.SetAside, "comment"))
 	}
 	if comments.Locked > 0 {
 		e.note("Some comments wait for their key, which comes when another reader is online.")
@@ -172,7 +172,7 @@ func (e *env) thread(t client.Thread) {
 		e.say("It read: %q", t.Was)
 	}
 	for _, c := range append([]client.Comment{t.Comment}, t.Replies...) {
-		e.say("  %s  %s", short(c.ID), marks(cmp.Or(c.AuthorName, short(c.Author)), timestamp(c.Written), when(!c.State.Reached(client.Saved), "not backed up yet")))
+		e.say("  %s  %s", short(c.ID), marks(cmp.Or(c.AuthorName, short(c.Author)), timestamp(c.Written), when(c.RedactedBy != "", "redacted by "+c.RedactedBy), when(!c.State.Reached(client.Saved), "not backed up yet")))
 		for line := range strings.Lines(c.Text) {
 			e.say("      %s", strings.TrimSuffix(line, "\n"))
 		}

@@ -27,7 +27,7 @@ func (l lsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if e.json { // A script can get all that it is given.
 		docs = slices.DeleteFunc(docs, func(d client.Document) bool {
 			if d.OnlySetAside {
-				e.note("%s is left out: it is set aside for review. See `harborline set-aside`.", d.Path)
+				e.note("%s is left out: it is set aside for review. See `harborline inbox set-aside`.", d.Path)
 			}
 			return d.OnlySetAside
 		})

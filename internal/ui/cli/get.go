@@ -60,7 +60,7 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	defer content.Close()
 	if content.SetAside > 0 {
-		e.note("This leaves out %s set aside for review. See `harborline set-aside`.", count(content.SetAside, "version"))
+		e.note("This leaves out %s set aside for review. See `harborline inbox set-aside`.", count(content.SetAside, "version"))
 	}
 	if content.Clashes > 0 {
 		e.note("Writes have clashed, and this leaves out %s. `harborline log` lists each, and `harborline ls` any conflict copy.", count(content.Clashes, "concurrent version"))
@@ -204,7 +204,7 @@ func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client
 }
 
 var errLeftOutDisputed = &client.Error{Code: client.CodeConflict, Message: "the documents with a disputed text are left out, and the others are written",
-	Hint: "`harborline set-aside` lists the versions that a writer must accept or decline"}
+	Hint: "`harborline inbox set-aside` lists the versions that a writer must accept or decline"}
 
 // noteGroups names the groups that an export of a whole scope leaves out. They have
 // other readers, so to write them into the same directory would invite a leak.

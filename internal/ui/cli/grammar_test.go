@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
@@ -34,6 +35,22 @@ func TestHelpWorksAfterTheGlobalFlags(t *testing.T) {
 	for _, args := range []string{"help put", "--home dir help put", "--json --home=dir help put"} {
 		if got := strings.Join(shorthand(strings.Fields(args)), " "); got != "put --help" {
 			t.Errorf("%q becomes %q", args, got)
+		}
+	}
+}
+
+func TestTheReviewsUnderInboxKeepTheirOldNames(t *testing.T) {
+	for _, line := range []string{"notice", "notice accept id", "set-aside", "set-aside decline v", "unsaved", "late list paper", "reissue paper --cut id"} {
+		var targets []any
+		for _, args := range [][]string{strings.Fields(line), strings.Fields("inbox " + line)} {
+			parsed, err := kong.Must(grammarFor(args).Interface()).Parse(args)
+			if err != nil {
+				t.Fatalf("%q: %v", args, err)
+			}
+			targets = append(targets, parsed.Selected().Target.Interface())
+		}
+		if !reflect.DeepEqual(targets[0], targets[1]) {
+			t.Errorf("%q is %#v, and under inbox %#v", line, targets[0], targets[1])
 		}
 	}
 }

@@ -201,7 +201,7 @@ func (l setAsideListCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 
 // review is the arguments of a decision about a set-aside version.
 type review struct {
-	Version     string `arg:"" optional:"" help:"A version from \"harborline set-aside list\", or the start of one."`
+	Version     string `arg:"" optional:"" help:"A version from \"harborline inbox set-aside list\", or the start of one."`
 	AllDisputed string `placeholder:"SCOPE" complete:"scope" help:"Decide so on every disputed version in a space or group, in place of one version."`
 	Yes         bool   `short:"y" help:"Do not ask before deciding on all, or before new readers get it."`
 	waitFlags
@@ -224,7 +224,7 @@ func (r review) decide(ctx context.Context, e *env, c *client.Client, doing stri
 	op func(context.Context, client.Doc, string, client.WriteOptions) (client.Written, error),
 ) error {
 	if (r.Version == "") == (r.AllDisputed == "") {
-		return usage("`harborline set-aside list` shows the versions", "give either a version or --all-disputed SCOPE")
+		return usage("`harborline inbox set-aside list` shows the versions", "give either a version or --all-disputed SCOPE")
 	}
 	versions, err := c.SetAside(ctx, r.AllDisputed)
 	if err != nil {
@@ -240,7 +240,7 @@ func (r review) decide(ctx context.Context, e *env, c *client.Client, doing stri
 		})
 	}
 	if r.Version != "" {
-		v, err := pickVersion(versions, r.Version, "set-aside list")
+		v, err := pickVersion(versions, r.Version, "inbox set-aside list")
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,12 @@ import (
 type inboxCmd struct {
 	List inboxListCmd `cmd:"" default:"withargs" help:"Show what waits for you."`
 	Read inboxReadCmd `cmd:"" help:"Mark entries as read, on your other devices too."`
+
+	Notice   noticeCmd   `cmd:"" help:"Accept or decline what strangers have shared with you."`
+	SetAside setAsideCmd `cmd:"" help:"Review edits that were made while their author was being removed, or their document deleted or moved."`
+	Unsaved  unsavedCmd  `cmd:"" help:"List or copy out the work that was unsaved when you lost access."`
+	Late     lateCmd     `cmd:"" help:"Review revocations that were signed by someone already removed."`
+	Reissue  reissueCmd  `cmd:"" help:"Give back the access that such revocations took."`
 }
 
 type inboxListCmd struct {

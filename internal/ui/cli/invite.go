@@ -121,7 +121,7 @@ func (inviteListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 func invitationRow(i client.Invitation) []string {
-	return []string{short(i.ID), string(i.State), cmp.Or(i.Scope, "-"), marks(
+	return []string{short(i.ID), string(i.State), cmp.Or(i.Scope, when(i.Member, "members"), "-"), marks(
 		when(i.Level != "", string(i.Level)),
 		when(i.Name+i.Person != "", cmp.Or(when(i.Received, "from "), "for ")+cmp.Or(i.Name, i.Person)),
 		when(i.Paused, "paused"),

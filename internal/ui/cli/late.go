@@ -8,8 +8,8 @@ import (
 )
 
 type lateCmd struct {
-	List   lateListCmd   `cmd:"" help:"List the cuts that were signed by someone already removed."`
-	Accept lateAcceptCmd `cmd:"" help:"Make such a cut your own."`
+	List   lateListCmd   `cmd:"" help:"List the revocations that were signed by someone already removed."`
+	Accept lateAcceptCmd `cmd:"" help:"Make such a revocation your own."`
 	Reject lateRejectCmd `cmd:"" help:"Drop it, or if it got in, grant again what it took."`
 }
 
@@ -24,7 +24,7 @@ func (l lateListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return e.result(cuts, func() {
 		if len(cuts) == 0 {
-			e.note("No late cut waits for review.")
+			e.note("No late revocation waits for review.")
 		}
 		for _, cut := range cuts {
 			describeLateCut(e.say, cut)
@@ -49,7 +49,7 @@ func describeLateCut(line func(string, ...any), cut client.LateCut) {
 // lateDecision names a late cut.
 type lateDecision struct {
 	Space  string `arg:"" complete:"scope"`
-	Record string `arg:"" help:"Its ID from \"late list\"."`
+	Record string `arg:"" help:"Its ID from \"harborline inbox late list\"."`
 }
 
 type lateAcceptCmd struct {

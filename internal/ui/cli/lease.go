@@ -22,12 +22,12 @@ func (l leaseCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	return changed(err, func() error {
 		return e.result(lease, func() {
 			if lease.Seconds == 0 {
-				e.say("There is no lease: a peer that is cut off serves a removed person until it hears of the removal.")
+				e.say("There is no lease: a disconnected peer serves a removed person until it hears of the removal.")
 			} else {
 				e.say("The lease is %v: that long after a revocation is confirmed, no peer serves under it.", time.Duration(lease.Seconds)*time.Second)
 			}
 			if l.Length != "" && lease.Seconds > 0 {
-				e.say("A peer that is cut off now keeps the old length until it hears of this.")
+				e.say("A peer that is disconnected now keeps the old length until it hears of this.")
 			}
 			e.confirmation(lease.Confirmation)
 		})

@@ -32,6 +32,8 @@ const (
 	idleAfter      = 2 * time.Second
 	idleAllocation = 512 << 10
 	minRelease     = 2 << 20
+	// smallBurstStays is how long an idle peer goes without looking, unless there is a collection.
+	smallBurstStays = 30 * time.Second
 )
 
 // A busy peer allows as much garbage as its live heap, but busyGarbage at least, and past ampleGarbage only half as much.

@@ -8,6 +8,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"harborline/internal/base/await"
 )
 
 // collector sets the garbage allowed before the next collection, again after
@@ -68,18 +70,19 @@ func gcPercent(live, useful uint64) int {
 // an idle process is two minutes away, and returns it only slowly after that.
 func releaseWhenIdle(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	ticker := time.NewTicker(idleAfter)
-	defer ticker.Stop()
 	var pace allocationPace
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		if metrics.Read(samples); pace.rested(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
+	for await.Sleep(ctx, idleAfter) == nil {
+		metrics.Read(samples)
+		allocated := samples[0].Value.Uint64()
+		quiet := pace.quiet(allocated)
+		if pace.rested(allocated, samples[1].Value.Uint64()) {
 			runtime.GC() // A sync.Pool lets go only in the second collection.
 			debug.FreeOSMemory()
+		}
+		if quiet { // Any burst but a small one brings a collection.
+			collected := await.NewBell()
+			runtime.AddCleanup(new([64]byte), await.Bell.Ring, collected)
+			collected.Wait(ctx, smallBurstStays)
 		}
 	}
 }
@@ -87,10 +90,12 @@ func releaseWhenIdle(ctx context.Context) {
 // allocationPace holds the total of allocated bytes at the last look, and at the last release.
 type allocationPace struct{ seen, released uint64 }
 
+func (p *allocationPace) quiet(allocated uint64) bool { return allocated-p.seen <= idleAllocation }
+
 // rested reports whether allocation has nearly stopped, after enough of it to be worth a release.
 // The bar rises with the live heap, since that is what a collection costs.
 func (p *allocationPace) rested(allocated, live uint64) bool {
-	quiet := allocated-p.seen <= idleAllocation
+	quiet := p.quiet(allocated)
 	if p.seen = allocated; !quiet || allocated-p.released < max(minRelease, live/4) {
 		return false
 	}

@@ -11,7 +11,7 @@ import (
 
 type networkCmd struct {
 	List     networkListCmd     `cmd:"" help:"List the community peers that this peer knows of."`
-	Health   networkHealthCmd   `cmd:"" help:"On a community peer: show every community peer's version, load and troubles."`
+	Health   networkHealthCmd   `cmd:"" help:"On a community peer, or for a keeper: show every community peer's version, load and troubles."`
 	Admit    networkAdmitCmd    `cmd:"" help:"On a community peer: admit another community peer to the network."`
 	Expel    networkExpelCmd    `cmd:"" help:"On a community peer: sign for putting a member out of the network. It takes two."`
 	WriteOff networkWriteOffCmd `cmd:"" help:"On a community peer: sign that a provider is gone for good, so that its spaces get new hosts now. It takes two."`
@@ -29,10 +29,16 @@ func (networkListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	return e.result(network, func() {
 		table(e, network.Peers, "No community peer is known.", func(p client.NetworkPeer) []string {
 			return []string{p.Device, p.Address, marks(string(p.State), when(p.Provider != "", "at "+p.Provider), when(p.Against > 0 && p.State != client.PeerExpelled, "a member has signed to expel it"),
-				when(p.GivenUpBy > 0 && p.State == client.PeerDown, "a member has signed to write it off"))}
+				when(p.GivenUpBy > 0 && p.State == client.PeerDown, "a member has signed to write it off"), room(p)), operatorOf(p)}
 		})
 	})
 }
+
+func room(p client.NetworkPeer) string {
+	return cmp.Or(when(p.Full, "no room"), when(p.Free > 0, size(p.Free)+" free"))
+}
+
+func operatorOf(p client.NetworkPeer) string { return marks(p.Name, p.Contact) }
 
 type networkHealthCmd struct{}
 
@@ -46,16 +52,20 @@ func (networkHealthCmd) Run(ctx context.Context, e *env, c *client.Client) error
 		table(e, network.Peers, "No community peer is known.", func(p client.NetworkPeer) []string {
 			h := p.Health
 			if h == nil {
-				return []string{short(p.Device), p.Address, "", "", cmp.Or(when(p.State == client.PeerUp, "no answer"), string(p.State))}
+				return []string{short(p.Device), p.Address, "", "", cmp.Or(when(p.State == client.PeerUp, "no answer"), string(p.State)), operatorOf(p)}
 			}
 			trouble := troubles(*h)
 			if trouble == "" {
 				well++
 			}
-			load := marks(count(h.Spaces, "space"), when(h.UplinkUse > 0, fmt.Sprintf("uplink at %.0f%%", 100*h.UplinkUse)))
-			return []string{short(p.Device), p.Address, h.Version, load, cmp.Or(trouble, "well")}
+			load := marks(count(h.Spaces, "space"), when(h.UplinkUse > 0, fmt.Sprintf("uplink at %.0f%%", 100*h.UplinkUse)), room(p))
+			return []string{short(p.Device), p.Address, h.Version, load, cmp.Or(trouble, "well"), operatorOf(p)}
 		})
 		e.say("Well: %d of %s.", well, count(len(network.Peers), "community peer"))
+		e.say("Releases in use:")
+		table(e, network.Releases, "None is known.", func(r client.ReleaseCount) []string {
+			return []string{cmp.Or(r.Version, "unknown"), count(r.Peers, "community peer"), count(r.Devices, "device") + " online"}
+		})
 		e.say("If a provider were lost:")
 		table(e, network.Providers, "No provider is known. Each operator names theirs with `harborline settings --provider NAME`.", func(p client.Provider) []string {
 			return []string{p.Name, count(p.Peers, "peer"), count(p.Spaces, "space") + " would lose a copy",
@@ -65,10 +75,10 @@ func (networkHealthCmd) Run(ctx context.Context, e *env, c *client.Client) error
 }
 
 func troubles(h client.PeerHealth) string {
-	some := func(n int, what string) string { return when(n > 0, fmt.Sprint(n, " ", what)) }
+	some := func(n int, what string) string { return when(n > 0, count(n, "space")+" "+what) }
 	return marks(when(h.Unreachable, "others cannot dial it"), when(h.BadCertificate, "bad certificate"),
-		some(h.WithoutMajority, "without a majority"), some(h.ShortOfCopies, "short of a copy"), some(h.Released, "released"),
-		some(h.Full, "full"), some(h.HandingOver, "to hand over"), when(h.SlowUplink, "slow uplink"), when(h.SlowReceipts, "slow disk"))
+		some(h.WithoutMajority, "with most hosts out of reach"), some(h.ShortOfCopies, "short of a copy"), some(h.Released, "released"),
+		some(h.Full, "full"), some(h.Parked, "parked until it is upgraded"), some(h.HandingOver, "to hand over"), when(h.SlowUplink, "slow uplink"), when(h.SlowReceipts, "slow disk"))
 }
 
 type networkAdmitCmd struct {

@@ -11,6 +11,7 @@ import (
 type offboardCmd struct {
 	Who          string `arg:"" complete:"who" help:"The person, also by the name or ID that \"harborline who\" prints."`
 	KeepInvitees bool   `help:"Spare the people whom they let in."`
+	OnlyMine     bool   `help:"Only remove them from the spaces that you are in. Without it, exit 0 takes a keeper of the list of members, who suspends them from the others."`
 	confirmFlags
 	waitingFlags
 }
@@ -20,18 +21,20 @@ func (o offboardCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	req := client.OffboardRequest{Who: who, KeepInvitees: o.KeepInvitees, DryRun: o.DryRun || !o.Yes, Waiting: o.waiting()}
+	req := client.OffboardRequest{Who: who, KeepInvitees: o.KeepInvitees, OnlyMine: o.OnlyMine, DryRun: o.DryRun || !o.Yes, Waiting: o.waiting()}
 	if req.DryRun {
 		preview, err := c.Offboard(ctx, req)
 		if err != nil {
 			return err
 		}
-		if o.DryRun || len(preview.Spaces) == 0 {
+		if o.DryRun {
 			return e.result(preview, func() { o.describe(e.say, preview, "Would lose") })
 		}
-		o.describe(e.note, preview, "Would lose")
-		if err := e.confirm(ctx, "Remove them from all of these?"); err != nil {
-			return err
+		if len(preview.Spaces) > 0 || preview.Suspension.State == client.SuspensionPossible {
+			o.describe(e.note, preview, "Would lose")
+			if err := e.confirm(ctx, "Remove them from all of these?"); err != nil {
+				return err
+			}
 		}
 		req.Who, req.DryRun, req.Expect = preview.Person, false, map[string]string{}
 		for _, space := range preview.Spaces {
@@ -67,5 +70,5 @@ func (o offboardCmd) describe(line func(string, ...any), v client.Offboarded, ve
 	if len(v.Unseen) > 0 {
 		line("Only an admin can tell whether they are in a closed group of: %s", strings.Join(v.Unseen, ", "))
 	}
-	line("Spaces that you are not in were not looked at.")
+	describeSuspension(line, v.Suspension)
 }

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"path"
+	"strings"
 
 	"harborline/client"
 )
@@ -19,11 +21,13 @@ type publishCreateCmd struct {
 	Version string `placeholder:"V" help:"Publish this version instead of the current one."`
 	Replace bool   `help:"Take over the name and link of a public document that came from elsewhere."`
 	DryRun  bool   `help:"Show what would happen, and change nothing."`
+	Preview string `placeholder:"FILE" help:"Write here what the public would get, and publish nothing."`
 	consentFlags
 	waitFlags
 }
 
 func (p publishCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	p.DryRun = p.DryRun || p.Preview != ""
 	req := client.PublishRequest{
 		Doc: p.Doc.Doc, Version: p.Version, As: p.As, Replace: p.Replace, Despite: p.Yes, DryRun: p.DryRun,
 		KeepMetadata: p.KeepMetadata,
@@ -36,6 +40,14 @@ func (p publishCreateCmd) Run(ctx context.Context, e *env, c *client.Client) err
 	}
 	e.listWarnings("The public copy is cleaned, and leaves out:", done.Removed)
 	e.listWarnings("Warning: readers of "+done.Path+" could find:", client.Staying(done.Warnings, done.Removed))
+	if strings.EqualFold(path.Ext(p.Doc.Path), ".pdf") && len(client.Staying(done.Warnings, done.Removed)) > 0 && (p.DryRun || done.Held) {
+		e.note("`harborline redact-pages` makes a copy that has only what the pages show.")
+	}
+	if p.Preview != "" {
+		if err := p.savePreview(ctx, c, done); err != nil {
+			return err
+		}
+	}
 	if p.DryRun {
 		return e.result(done, func() {
 			e.say("Would %s %s, %s.", cmp.Or(when(done.Update, "update"), "publish"), done.Path, size(done.Size))
@@ -57,8 +69,25 @@ func (p publishCreateCmd) Run(ctx context.Context, e *env, c *client.Client) err
 		e.note("%s %s: %s. Anyone can read it with `harborline follow` and this link:",
 			cmp.Or(when(done.Update, "Updated"), "Published"), done.Path, describeState(done.State))
 		e.say("%s", done.Link)
-		e.note("On the gateway of one of the space's hosts it is at /%s", done.Resource)
+		if done.Address != "" {
+			e.note("In any browser it is at %s", done.Address)
+		} else {
+			e.note("It has no web address, since no gateway has been named for your cooperative. A host that runs one of its own has it at /%s", done.Resource)
+		}
 	}), err)
+}
+
+func (p publishCreateCmd) savePreview(ctx context.Context, c *client.Client, plan client.Published) error {
+	open := c.PreviewPublic
+	if p.KeepMetadata {
+		open = c.Get
+	}
+	content, err := open(ctx, p.Doc.Doc, plan.From)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return saveAs(p.Preview, path.Base(plan.Path), content)
 }
 
 type publishListCmd struct {
@@ -71,7 +100,7 @@ func (p publishListCmd) Run(ctx context.Context, e *env, c *client.Client) error
 		return err
 	}
 	return list(e, all, "Nothing is public in the spaces whose public copies you may list. `harborline publish DOC` makes a public copy.", func(p client.Publication) []string {
-		return []string{p.Path, size(p.Size), p.Link}
+		return []string{p.Path, size(p.Size), p.Link, p.Address}
 	})
 }
 

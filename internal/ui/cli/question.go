@@ -28,7 +28,7 @@ func (l questionListCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 			case q.HeldOut:
 				e.say("  A passage of this copy was held out of its story. It has words that a colleague took out, which not all readers have seen%s", words)
 			case q.Holds:
-				e.say("  It is kept from new readers, since it has words that a colleague took out%s", words)
+				e.say("  It is kept from new readers, since it has words that a colleague took out, or names that may stand for them%s", words)
 			}
 			for _, sentence := range q.Sentences {
 				e.say("  Two people changed this: %q", sentence)

@@ -144,7 +144,7 @@ func describeReview(line func(string, ...any), review client.Retirement) {
 		if space.Stale {
 			line("%s is not in sync. Any grant of that device that has not arrived here will end.", name)
 			line("A host that it added since may stay, so check `harborline host list` once you are in sync.")
-			line("If it has no hosts, work of that device that has not arrived can be disputed. `harborline set-aside accept --all-disputed` accepts that.")
+			line("If it has no hosts, work of that device that has not arrived can be disputed. `harborline inbox set-aside accept --all-disputed` accepts that.")
 		}
 	}
 }

@@ -20,7 +20,7 @@ type revokeCmd struct {
 	Who          string `arg:"" complete:"who" help:"The person, also by the name or ID that \"harborline who\" prints; or with --grant the ID of one grant."`
 	Scope        string `arg:"" complete:"scope" help:"They lose this scope and the groups below it."`
 	KeepInvitees bool   `help:"Spare the people whom they let in."`
-	Grant        bool   `help:"Cut only the grant WHO, as listed by \"harborline grants\"."`
+	Grant        bool   `help:"Revoke only the grant WHO, as listed by \"harborline grants\"."`
 	confirmFlags
 	waitingFlags
 }
@@ -64,6 +64,9 @@ func (r revokeCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 
 func (r revokeCmd) describe(line func(string, ...any), v client.Revocation, verb string) {
 	line("%s access: %s", verb, cmp.Or(marks(people(v.Names, v.Lost), when(v.UnlistedLose, "members of a closed group")), "nobody"))
+	if c := v.Confirmation; c != nil && c.LeaseDays > 0 {
+		line("! The space has a long lease, so a disconnected colleague or host can go on sending to them for %s.", count(c.LeaseDays, "day"))
+	}
 	partial := slices.DeleteFunc(slices.Clone(v.Changes), func(c client.Change) bool { return c.Out && len(c.Keeps) == 0 })
 	for _, change := range partial[:min(len(partial), maxListedPeople)] {
 		line("%s", describeChange(v.Names, change))
@@ -87,7 +90,7 @@ func (r revokeCmd) describe(line func(string, ...any), v client.Revocation, verb
 	for _, route := range v.Remaining {
 		line("Still has %s on %s: %s", route.Level, v.Names.Of(route.Scope), route.Why)
 		if len(route.CutBy) > 0 {
-			line("  That can be cut by: %s", people(v.Names, route.CutBy))
+			line("  That can be revoked by: %s", people(v.Names, route.CutBy))
 		}
 	}
 }
@@ -114,7 +117,7 @@ func describeHoldings(held []client.Holding) string {
 
 type reissueCmd struct {
 	Space string `arg:"" complete:"scope"`
-	Cut   string `placeholder:"RECORD" help:"Undo only this late cut."`
+	Cut   string `placeholder:"RECORD" help:"Undo only this late revocation."`
 	confirmFlags
 }
 

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/base/lazyre"
 )
 
 type searchCmd struct {
@@ -42,7 +42,7 @@ var skipReasons = map[client.SkipReason]string{
 }
 
 // operator matches what stays outside the quotes of a phrase.
-var operator = regexp.MustCompile(`^-?(?i:folder:)?`)
+var operator = lazyre.New(`^-?(?i:folder:)?`)
 
 func (s searchCmd) query() string {
 	terms := slices.Clone(s.Words)

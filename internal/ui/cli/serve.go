@@ -27,6 +27,7 @@ type serveCmd struct {
 	BridgeKey    string        `placeholder:"FILE" help:"The key of that certificate, or \"off\"."`
 	Metrics      string        `placeholder:"ADDR" help:"Where to serve /metrics and /healthz, or \"off\"."`
 	Gateway      string        `placeholder:"ADDR" help:"Where to serve the public documents that this peer hosts over HTTP, or \"off\"."`
+	GatewayFor   *string       `enum:"hosted,all" placeholder:"WHAT" help:"Whether the gateway has the documents that are \"hosted\" here, or \"all\" in the network, as the cooperative's own must."`
 	ReplaceAfter time.Duration `placeholder:"TIME" help:"On a community peer: how long a fellow host may be down before this one agrees to replace it. Not remembered. The default is 24h, or 10m where one more failure would pause the space."`
 	LogLevel     slog.Level    `placeholder:"LEVEL" default:"info" help:"debug, info, warn or error."`
 	unlockFlags
@@ -65,8 +66,10 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 		Gateway:      s.Gateway,
 		Passphrase:   passphrase,
 		ReplaceAfter: s.ReplaceAfter,
-		Version:      e.build().Version,
 		Log:          slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
+	}
+	if s.GatewayFor != nil {
+		config.GatewayForAll = new(*s.GatewayFor == "all")
 	}
 	// The reader of the log may go away. Unless the signal is asked for, the next line would end the process.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)

@@ -21,7 +21,9 @@ type settingsCmd struct {
 	NeighbourRate   *sizeArg `placeholder:"SIZE" help:"The most to send them in a second; 0 for the default of 2MB."`
 	PhoneApp        *string  `placeholder:"URL" help:"Where your cooperative serves the phone app, so that invitations can open it; or \"\"."`
 	Provider        *string  `placeholder:"NAME" help:"On a community peer: whom its machine is rented from, so that no space depends on one provider; or \"\" for its address's network."`
-	HostFor         []string `placeholder:"WHO" sep:"none" complete:"who" help:"Host only the spaces of these owners; or \"anyone\", or \"nobody\". Repeatable."`
+	Name            *string  `placeholder:"NAME" help:"On a community peer: who runs it, for the directory."`
+	Contact         *string  `placeholder:"TEXT" help:"How to reach them. Anyone who can reach the network can read both."`
+	HostFor         []string `placeholder:"WHO" sep:"none" complete:"who" help:"Host only the spaces of these owners; or \"members\", \"anyone\" or \"nobody\". Repeatable."`
 	Refuse          []string `placeholder:"WHO" sep:"none" complete:"who" help:"Take no spaces or writes of these owners, and serve none of their public pages; or \"nobody\". Repeatable."`
 	Quota           *sizeArg `placeholder:"SIZE" help:"The most to store in all, such as 200GB; 0 for no cap."`
 	SpaceQuota      *sizeArg `placeholder:"SIZE" help:"The most to store for one space; 0 for no cap."`
@@ -58,7 +60,8 @@ func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return e.result(settings, func() {
 		policy := settings.Policy
-		hostFor := cmp.Or(when(policy.Draining, "nobody, while it drains"), when(!policy.Restricted, "anyone"), strings.Join(policy.HostFor, " "), "nobody")
+		hostFor := cmp.Or(when(policy.Draining, "nobody, while it drains"), when(!policy.Restricted && policy.ForAnyone, "anyone"),
+			when(!policy.Restricted, "members, or anyone while the network has no list of them"), strings.Join(policy.HostFor, " "), "nobody")
 		table(e, [][]string{
 			{"follow-strangers", strconv.FormatBool(settings.FollowStrangers)},
 			{"budget", cmp.Or(when(settings.Budget > 0, size(settings.Budget)), "none")},
@@ -66,6 +69,8 @@ func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			{"neighbour-rate", cmp.Or(when(settings.NeighbourRate > 0, size(settings.NeighbourRate)), "default")},
 			{"phone-app", cmp.Or(settings.PhoneApp, "none")},
 			{"provider", cmp.Or(policy.Provider, "not named")},
+			{"name", cmp.Or(policy.Name, "none")},
+			{"contact", cmp.Or(policy.Contact, "none")},
 			{"host-for", hostFor},
 			{"refuse", cmp.Or(strings.Join(policy.Refuse, " "), "nobody")},
 			{"quota", cmp.Or(when(policy.Quota > 0, size(policy.Quota)), "none")},
@@ -88,8 +93,14 @@ func (s settingsCmd) apply(to *client.Settings) (changed bool) {
 	if s.FollowStrangers != nil {
 		to.FollowStrangers, changed = *s.FollowStrangers, true
 	}
-	if slices.Equal(s.HostFor, []string{"anyone"}) {
-		to.Policy.Restricted, to.Policy.HostFor, changed = false, nil, true
+	if s.Name != nil {
+		to.Policy.Name, changed = *s.Name, true
+	}
+	if s.Contact != nil {
+		to.Policy.Contact, changed = *s.Contact, true
+	}
+	if anyone := slices.Equal(s.HostFor, []string{"anyone"}); anyone || slices.Equal(s.HostFor, []string{"members"}) {
+		to.Policy.Restricted, to.Policy.ForAnyone, to.Policy.HostFor, changed = false, anyone, nil, true
 	} else if len(s.HostFor) > 0 {
 		to.Policy.Restricted, to.Policy.HostFor, changed = true, listed(s.HostFor), true
 	}

@@ -10,21 +10,23 @@ import (
 )
 
 type spaceCmd struct {
-	Create spaceCreateCmd `cmd:"" help:"Make a space that you own."`
-	List   spaceListCmd   `cmd:"" default:"1" help:"List the spaces."`
-	Rename renameCmd      `cmd:"" help:"Rename a space for all its members."`
-	Keep   keepCmd        `cmd:"" help:"Show or set how long earlier versions are kept."`
-	Delete spaceDeleteCmd `cmd:"" help:"Destroy all its documents on every peer. It takes an owner."`
-	Lease  leaseCmd       `cmd:"" help:"Show or set how long a peer that is cut off from the hosts goes on serving."`
+	Create     spaceCreateCmd `cmd:"" help:"Make a space that you own."`
+	List       spaceListCmd   `cmd:"" default:"1" help:"List the spaces."`
+	Rename     renameCmd      `cmd:"" help:"Rename a space for all its members."`
+	Keep       keepCmd        `cmd:"" help:"Show or set how long earlier versions are kept."`
+	Delete     spaceDeleteCmd `cmd:"" help:"Destroy all its documents on every peer. It takes an owner."`
+	Lease      leaseCmd       `cmd:"" help:"Show or set how long a peer that is cut off from the hosts goes on serving."`
+	FollowList spaceFollowCmd `cmd:"" help:"Show or set whether the keepers' suspensions reach it."`
 }
 
 type spaceCreateCmd struct {
-	Name    string   `arg:""`
-	Host    []string `placeholder:"CARD" sep:"none" xor:"hosts" help:"A community peer to host it. Repeatable. Default: pick from the directory."`
-	NoHosts bool     `xor:"hosts" help:"Keep it on its members' devices only."`
-	Owner   []string `placeholder:"WHO" sep:"none" complete:"who" help:"A further owner. Repeatable."`
-	Trustee []string `placeholder:"WHO" sep:"none" complete:"who" help:"One of those who decide about owners, and can replace you if you are gone. Repeatable."`
-	Need    int      `placeholder:"N" help:"How many trustees must agree. Default: more than half."`
+	Name           string   `arg:""`
+	Host           []string `placeholder:"CARD" sep:"none" xor:"hosts" help:"A community peer to host it. Repeatable. Default: pick from the directory."`
+	NoHosts        bool     `xor:"hosts,offline" help:"Keep it on its members' devices only."`
+	PrepareOffline bool     `xor:"offline" help:"Prepare it for an internet shutdown of 14 days. A removal can then take as long."`
+	Owner          []string `placeholder:"WHO" sep:"none" complete:"who" help:"A further owner. Repeatable."`
+	Trustee        []string `placeholder:"WHO" sep:"none" complete:"who" help:"One of those who decide about owners, and can replace you if you are gone. Repeatable."`
+	Need           int      `placeholder:"N" help:"How many trustees must agree. Default: more than half."`
 }
 
 func (s spaceCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -43,16 +45,15 @@ func (s spaceCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	space, err := during(e, "Finding hosts", func() (client.Space, error) {
 		return c.CreateSpace(ctx, client.SpaceRequest{Name: s.Name, Hosts: hosts, NoHosts: s.NoHosts, Owners: owners, Trustees: client.Quorum{People: trustees, Need: s.Need}})
 	})
-	if err != nil {
-		return err
-	}
-	if len(space.Hosts) == 0 && !s.NoHosts {
-		e.note("No host was found, so a write is saved only once another member is online. `harborline status` shows what this peer knows of the network.")
-	}
-	if placed, err := c.Hosts(ctx, space.Space); err == nil { // The space has been made whatever this says.
-		warnOfProvider(e, placed)
-	}
-	return e.result(space, func() { e.say("Created the space %s (%s).", space.Name, short(space.Space)) })
+	return changed(err, func() error {
+		if len(space.Hosts) == 0 && !s.NoHosts {
+			e.note("No host was found, so a write is saved only once another member is online. `harborline status` shows what this peer knows of the network. One that has a list of members hosts only for those.")
+		}
+		if placed, err := c.Hosts(ctx, space.Space); err == nil { // The space has been made whatever this says.
+			warnOfProvider(e, placed)
+		}
+		return cmp.Or(e.result(space, func() { e.say("Created the space %s (%s).", space.Name, short(space.Space)) }), offerToPrepare(ctx, e, c, space, s.PrepareOffline))
+	})
 }
 
 type spaceListCmd struct{}
@@ -140,6 +141,6 @@ func join(e *env, follow func() (client.Joined, error)) error {
 			e.say("Accepted. It completes by itself once the inviter's device is online; `harborline invite list` shows the outcome.")
 			return
 		}
-		e.say("Joined %s.", cmp.Or(joined.Name, joined.Space))
+		e.say("Joined %s.", cmp.Or(joined.Cooperative, joined.Name, joined.Space))
 	})
 }

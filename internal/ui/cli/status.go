@@ -3,7 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"strings"
 	"time"
 
 	"harborline/client"
@@ -39,10 +39,16 @@ func (statusCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			}
 		}
 		if status.Notices > 0 {
-			e.say("! Waiting for your consent: %s. See `harborline notice list`.", count(status.Notices, "grant"))
+			e.say("! Waiting for your consent: %s. See `harborline inbox notice list`.", count(status.Notices, "grant"))
 		}
 		if status.LacksBBR {
 			e.say("! The congestion control BBR is missing, which slows delivery. Run `modprobe tcp_bbr` as root, and restart the peer.")
+		}
+		for _, reason := range status.Outdated {
+			e.say("! Upgrade harborline %s: %s", status.Version, reason)
+		}
+		if status.Available != "" {
+			e.say("Release %s is available. To get it, run `harborline release install`.", status.Available)
 		}
 		for _, problem := range status.Problems {
 			e.say("! %s", problem)
@@ -53,14 +59,24 @@ func (statusCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	})
 }
 
+func syncWords(state client.SyncState) string {
+	return cmp.Or(map[client.SyncState]string{client.Comparing: "checking for changes", client.Standby: "in reserve"}[state], string(state))
+}
+
+// brief writes a length of time without the zeros at its end, such as 72h.
+func brief(d time.Duration) string {
+	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(d.String())
+}
+
 func describeSpace(e *env, s client.SpaceStatus) {
 	e.say("%s: %s", cmp.Or(s.Name, s.Space), marks(
 		when(s.Removed, "removed"),
+		when(s.Parked, "parked"),
 		when(s.Needed, "still needed"),
-		string(s.State),
+		syncWords(s.State),
 		when(s.State != client.InSync && !s.LastSync.IsZero(), "last in sync "+ago(s.LastSync)),
 		when(s.LeaseSeconds == 0 && len(s.Heads) > 0, "no lease"),
-		when(s.LeaseSeconds != 0 && s.LeaseSeconds != int(authority.DefaultLease), fmt.Sprint("lease of ", time.Duration(s.LeaseSeconds)*time.Second)),
+		when(s.LeaseSeconds != 0 && s.LeaseSeconds != int(authority.DefaultLease), "shares for "+brief(time.Duration(s.LeaseSeconds)*time.Second)+" while disconnected"),
 		when(s.BytesToCome > 0, size(s.BytesToCome)+" to come"),
 		when(s.AbsentBytes > s.BytesToCome, size(s.AbsentBytes-s.BytesToCome)+" online only"),
 		when(s.Unsaved > 0, count(s.Unsaved, "unsaved write")),
@@ -69,12 +85,13 @@ func describeSpace(e *env, s client.SpaceStatus) {
 	if s.Reason != "" && s.State != client.Comparing {
 		e.say("  %s", s.Reason)
 	}
+	describeObstacle(e, s)
 	for _, p := range s.Pending {
 		e.say("  ! pending: the %s %s is in force here, and not yet confirmed by other peers", p.Kind, short(p.Record))
 	}
 	if len(s.Peers) > 0 {
 		table(e, s.Peers, "", func(p client.PeerStatus) []string {
-			return []string{"  " + when(p.Host, "host ") + cmp.Or(p.Name, short(p.Device)), string(p.State), when(!p.LastSync.IsZero(), ago(p.LastSync))}
+			return []string{"  " + when(p.Host, "host ") + cmp.Or(p.Name, short(p.Device)), syncWords(p.State), when(!p.LastSync.IsZero(), ago(p.LastSync))}
 		})
 	}
 	for _, doc := range s.Damaged {

@@ -9,7 +9,7 @@ import (
 
 type commentSuggestCmd struct {
 	Doc         docArg `arg:"" complete:"doc"`
-	Replacement string `arg:"" help:"The new words. \"\" suggests cutting the passage."`
+	Replacement string `arg:"" help:"The new words. \"\" suggests deleting the passage."`
 	On          string `required:"" placeholder:"WORDS" help:"The passage, as the document has it."`
 	Nth         int    `placeholder:"N" help:"Which one, if the document has those words several times."`
 	Why         string `placeholder:"TEXT" help:"A comment to go with it."`
@@ -57,7 +57,7 @@ func (e *env) suggestion(s client.Suggestion) {
 	case s.Original == "":
 		e.say("A suggestion for words that cannot be read here (%s)", status)
 	case s.Replacement == "":
-		e.say("Suggests cutting %q (%s)", s.Original, status)
+		e.say("Suggests deleting %q (%s)", s.Original, status)
 	default:
 		e.say("Suggests %q for %q (%s)", s.Replacement, s.Original, status)
 	}

@@ -48,6 +48,6 @@ func (u unsavedCmd) Run(ctx context.Context, e *env) error {
 	if len(names) == 0 && len(damaged) > 0 {
 		return home.DamagedWork(damaged)
 	}
-	err = list(e, names, "No unsaved work was exported.", func(name string) []string { return []string{name} })
+	err = list(e, names, "No unsaved work is kept here.", func(name string) []string { return []string{name} })
 	return cmp.Or(err, home.DamagedWork(damaged))
 }

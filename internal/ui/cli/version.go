@@ -1,10 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"runtime"
 	"runtime/debug"
-	"strings"
+
+	"harborline/internal/authority"
+	"harborline/internal/net/release"
 )
 
 // commit is set by the release build, since Go records none in a linked worktree.
@@ -18,13 +19,16 @@ type buildInfo struct {
 	Commit   string `json:"commit,omitempty"`
 	Go       string `json:"go"`
 	Platform string `json:"platform"`
+	// Reads and Writes are levels of the protocols, and Rules is the latest rule set that it knows.
+	Reads  release.Level `json:"reads"`
+	Writes release.Level `json:"writes"`
+	Rules  int           `json:"rules"`
 }
 
 func (e *env) build() buildInfo {
-	build := buildInfo{Version: e.Version, Commit: commit, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	build := buildInfo{Version: release.Version(), Reads: release.Reads, Writes: release.Writes, Rules: authority.LatestRules,
+		Commit: commit, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		// This is the commit's tag, or else made of its time and ID. It is "(devel)" outside a clone.
-		build.Version = cmp.Or(build.Version, strings.TrimPrefix(strings.Trim(info.Main.Version, "()"), "v"))
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
 				build.Commit = setting.Value

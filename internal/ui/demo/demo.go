@@ -123,7 +123,7 @@ func (s *story) share(ctx context.Context) error {
 	if _, err := s.write(ctx, s.editor, "The dredging contract went to the only bidder.", client.Replicated); err != nil {
 		return err
 	}
-	s.ok("The space picked %d hosts, and the first draft is replicated on them.", len(hosts))
+	s.ok("The space picked %d hosts, and the first draft is saved on all of them.", len(hosts))
 
 	for _, g := range []struct {
 		from, to *cluster.Peer
@@ -219,7 +219,7 @@ func (s *story) revoke(ctx context.Context) error {
 		return err
 	}
 	if len(done.Lost) != 2 || !slices.Contains(done.Lost, s.reporter.Person) || !slices.Contains(done.Lost, s.intern.Person) {
-		return fmt.Errorf("the revocation cut off %v", done.Lost)
+		return fmt.Errorf("the revocation removed %v", done.Lost)
 	}
 	s.ok("The intern, whom the reporter invited, loses access too.")
 	if err := s.read(ctx, s.editor); err != nil {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"strings"
 
@@ -9,5 +10,7 @@ import (
 
 // Serving returns a gateway that has one document, at every address.
 func Serving(name, version, content string) *http.Server {
-	return newServer(func(item.ResourceID) *file { return &file{strings.NewReader(content), name, version} })
+	return newServer(func(context.Context, item.ResourceID) (*File, error) {
+		return &File{strings.NewReader(content), name, version}, nil
+	})
 }

@@ -1,9 +1,10 @@
 // Package gateway serves public documents over HTTP, and nothing else. Its only
-// way to the peer is a [gate.Window].
+// way to the peer's holdings is a [gate.Window].
 package gateway
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log"
 	"mime"
@@ -26,15 +27,17 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// file is the content of a public document.
-type file struct {
+// File is the content of a public document.
+type File struct {
 	io.ReadSeeker
-	path, version string
+	Path, Version string
 }
 
+// Source returns nil for what an outsider may not have, and an error if it cannot tell just now. The file lasts until ctx ends.
+type Source func(ctx context.Context, resource item.ResourceID) (*File, error)
+
 type gateway struct {
-	// open returns nil for what an outsider may not have.
-	open     func(item.ResourceID) *file
+	open     Source
 	visitors *lru.Cache[netip.Prefix, *visitor]
 }
 
@@ -44,17 +47,21 @@ type visitor struct {
 }
 
 // New returns a server of GET /RESOURCE. It has no index, and keeps no log.
-func New(w gate.Window) *http.Server {
-	return newServer(func(resource item.ResourceID) *file {
-		doc := public.Open(w, resource)
-		if doc == nil || doc.Deleted {
-			return nil
+// It asks elsewhere, unless that is nil, for the documents that the window does not show.
+func New(w gate.Window, elsewhere Source) *http.Server {
+	return newServer(func(ctx context.Context, resource item.ResourceID) (*File, error) {
+		switch doc := public.Open(w, resource); {
+		case doc == nil && elsewhere != nil:
+			return elsewhere(ctx, resource)
+		case doc == nil || doc.Deleted:
+			return nil, nil
+		default:
+			return &File{doc.NewReader(doc), doc.Path, doc.ID.String()}, nil
 		}
-		return &file{doc.NewReader(doc), doc.Path, doc.ID.String()}
 	})
 }
 
-func newServer(open func(item.ResourceID) *file) *http.Server {
+func newServer(open Source) *http.Server {
 	visitors, _ := lru.New[netip.Prefix, *visitor](maxVisitors) // fails only for a size below 1
 	return &http.Server{
 		Handler: &gateway{open, visitors}, ErrorLog: log.New(io.Discard, "", 0),
@@ -86,7 +93,10 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if resource, err := item.ParseResourceID(strings.TrimPrefix(r.URL.Path, "/")); err == nil {
-		if doc := g.open(resource); doc != nil {
+		if doc, err := g.open(r.Context(), resource); err != nil {
+			unavailable(w)
+			return
+		} else if doc != nil {
 			serve(w, r, doc)
 			return
 		}
@@ -108,19 +118,23 @@ func (g *gateway) visitor(remote string) *visitor {
 	return v
 }
 
-func serve(w http.ResponseWriter, r *http.Request, doc *file) {
+func unavailable(w http.ResponseWriter) {
+	http.Error(w, "The document cannot be read just now. Try again.", http.StatusServiceUnavailable)
+}
+
+func serve(w http.ResponseWriter, r *http.Request, doc *File) {
 	start, err := io.ReadAll(io.LimitReader(doc, sniffBytes))
 	if err == nil && isText(start) {
 		start, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(start), doc), encodingBytes))
 	}
 	if err != nil {
-		http.Error(w, "The document cannot be read just now. Try again.", http.StatusServiceUnavailable)
+		unavailable(w)
 		return
 	}
 	contentType, disposition := presentation(start)
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": path.Base(doc.path)}))
-	w.Header().Set("ETag", `"`+doc.version+`"`)
+	w.Header().Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": path.Base(doc.Path)}))
+	w.Header().Set("ETag", `"`+doc.Version+`"`)
 	if strings.Contains(r.Header.Get("Range"), ",") {
 		r.Header.Del("Range") // many small ranges would each cost a seek
 	}

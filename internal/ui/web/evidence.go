@@ -59,11 +59,15 @@ func (s *Server) loadOuter(ctx context.Context, req readRequest) (file []byte, o
 }
 
 // openWhole opens a version from the request's offset on.
-func (s *Server) openWhole(ctx context.Context, req readRequest) (*client.Content, error) {
-	if !req.Followed {
-		return s.peer.GetFrom(ctx, client.Doc{Scope: req.Scope, Resource: req.Resource}, req.Version, req.Offset)
+func (s *Server) openWhole(ctx context.Context, req readRequest) (content *client.Content, err error) {
+	switch doc := (client.Doc{Scope: req.Scope, Resource: req.Resource}); {
+	case req.Followed:
+		content, err = s.peer.GetFollowed(ctx, req.Resource)
+	case req.AsPublic:
+		content, err = s.peer.PreviewPublic(ctx, doc, req.Version)
+	default:
+		return s.peer.GetFrom(ctx, doc, req.Version, req.Offset)
 	}
-	content, err := s.peer.GetFollowed(ctx, req.Resource)
 	if err == nil {
 		skipped, _ := io.CopyN(io.Discard, content, req.Offset) // A failure comes again with the next read.
 		content.Size -= skipped

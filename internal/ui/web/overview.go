@@ -11,17 +11,21 @@ import (
 
 // overview is what every page needs: the user, their spaces, and what waits for them.
 type overview struct {
-	Me       client.Identity      `json:"me"`
-	Scopes   []client.Scope       `json:"scopes"`
-	Spaces   []client.SpaceStatus `json:"spaces"`
-	Problems []string             `json:"problems"`
-	Contacts []client.Contact     `json:"contacts"`
-	Notices  []client.Notice      `json:"notices"`
-	SetAside []client.Version     `json:"set_aside"`
-	Folders  []client.Folder      `json:"folders"`
-	LateCuts []lateCut            `json:"late_cuts"`
-	Devices  []client.Device      `json:"devices"`
-	Unsaved  []client.UnsavedFile `json:"unsaved"`
+	Me          client.Identity      `json:"me"`
+	Scopes      []client.Scope       `json:"scopes"`
+	Spaces      []client.SpaceStatus `json:"spaces"`
+	Problems    []string             `json:"problems"`
+	Contacts    []client.Contact     `json:"contacts"`
+	Notices     []client.Notice      `json:"notices"`
+	SetAside    []client.Version     `json:"set_aside"`
+	Folders     []client.Folder      `json:"folders"`
+	LateCuts    []lateCut            `json:"late_cuts"`
+	Devices     []client.Device      `json:"devices"`
+	Unsaved     []client.UnsavedFile `json:"unsaved"`
+	Cooperative client.Cooperative   `json:"cooperative"`
+	Version     string               `json:"version"`
+	Outdated    []string             `json:"outdated"`
+	Available   string               `json:"available"`
 	// SourceSpaces are those where the user is under an alias.
 	SourceSpaces []string `json:"source_spaces"`
 	// Light is set if the device has a budget, or is short of room.
@@ -41,6 +45,7 @@ func (s *Server) overview(ctx context.Context, _ client.Done) (o overview, err e
 		return o, err
 	}
 	o.Spaces, o.Problems, o.Attached = status.Spaces, status.Problems, status.Attached
+	o.Version, o.Outdated, o.Available = status.Version, status.Outdated, status.Available
 	if o.Me, err = s.peer.Identity(ctx); err != nil {
 		return o, err
 	}
@@ -63,6 +68,9 @@ func (s *Server) overview(ctx context.Context, _ client.Done) (o overview, err e
 		return o, err
 	}
 	if o.Unsaved, err = s.peer.Unsaved(ctx); err != nil {
+		return o, err
+	}
+	if o.Cooperative, err = s.peer.Cooperative(ctx); err != nil {
 		return o, err
 	}
 	settings, err := s.peer.Settings(ctx)

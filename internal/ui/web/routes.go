@@ -67,6 +67,10 @@ func (s *Server) operations() []Operations {
 		commentOperations(s.peer),
 		sharingOperations(s.peer),
 		ownerOperations(s.peer),
+		memberOperations(s.peer),
+		networkOperations(s.peer),
+		releaseOperations(s.peer),
+		offlineOperations(s.peer),
 		s.deviceOperations(),
 		s.conversationOperations(),
 	}
@@ -83,6 +87,9 @@ func (s *Server) documentOperations() Operations {
 		"read":     call(s.read),
 		"compare":  call(s.compare),
 		"pdf":      call(s.drawPages),
+
+		"pages/find":   call(c.FindOnPages),
+		"pages/redact": call(c.RedactPages),
 
 		"view":          call(s.view),
 		"view/mail":     call(s.isMail),
@@ -111,6 +118,7 @@ func (s *Server) documentOperations() Operations {
 			return c.Pin(ctx, r.Doc, r.Pinned)
 		}),
 		"erase":        call(evenIfPending(leavesACopy, c.Erase)),
+		"redact":       call(evenIfPending(func(r client.Redaction) bool { return r.Resource != "" }, c.Redact)),
 		"scope/delete": call(evenIfPending(leavesACopy, c.DeleteScope)),
 		"restore": call(func(ctx context.Context, r repeatRequest) (client.Written, error) {
 			return c.Restore(ctx, r.Doc, r.Version, consenting(r.Consent))

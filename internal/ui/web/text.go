@@ -21,6 +21,8 @@ import (
 type readRequest struct {
 	versionRequest
 	Followed bool `json:"followed"`
+	// AsPublic picks what publishing the version would give the public.
+	AsPublic bool `json:"as_public"`
 	// Offset is where in a mailbox to begin, and Trail leads to a part of what is there: see [filetext.Place].
 	Offset int64 `json:"offset"`
 	Trail  []int `json:"trail"`
@@ -88,7 +90,7 @@ type drawRequest struct {
 	First uint32 `json:"first"`
 }
 
-// drawPages gives pictures of some pages of a PDF or TIFF file, so that no part of the file itself reaches the browser.
+// drawPages gives pictures of some pages of a PDF or a picture, so that no part of the file itself reaches the browser.
 func (s *Server) drawPages(ctx context.Context, req drawRequest) (pdf.Drawing, error) {
 	drawing, err := s.draw(ctx, req)
 	var noting errgroup.Group // so that they share a sync
@@ -107,11 +109,11 @@ func (s *Server) draw(ctx context.Context, req drawRequest) (drawing pdf.Drawing
 	stream := bufio.NewReader(content)
 	if content.Size > filetext.MaxFile {
 		return drawing, errLargerThan(filetext.MaxFile)
-	} else if head, _ := stream.Peek(8); !picture.IsTIFF(head) {
+	} else if head, _ := stream.Peek(512); !filetext.IsPicture(head) {
 		drawing, err = pdf.Draw(ctx, stream, req.First)
 		return drawing, unshowable(err)
 	}
-	pages, err := picture.DrawTIFF(ctx, stream, req.First)
+	pages, err := picture.Draw(ctx, stream, req.First)
 	for _, page := range pages.JPEGs {
 		drawing.Pages = append(drawing.Pages, pdf.Page{JPEG: page})
 	}

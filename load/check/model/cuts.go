@@ -15,7 +15,7 @@ func (s *Space) mayCut(cut, grant *Node) bool {
 			return true
 		}
 	}
-	return s.administers(cut.via, grant.Scope) && grant.Level != Hold && grant.Level != Admin
+	return (s.administers(cut.via, grant.Scope) || leads(cut.via, grant)) && grant.Level != Hold && grant.Level != Admin
 }
 
 // fenced applies rule 4.
@@ -58,6 +58,9 @@ func (s *Space) touches(cut, grant *Node) bool {
 			return s.founded(cut) && !s.fenced(cut, grant)
 		}
 	default:
+		if cut.Suspension > 0 {
+			return suspends(cut, grant) && !s.fenced(cut, grant)
+		}
 		if !isGrantTo(grant, cut.Person) || !s.within(grant.Scope, cut.Scope) || slices.Contains(grant.Overrides, cut.ID) ||
 			grant.OverridesPast && grant.cutsInPast.contains(cut.self) {
 			return false

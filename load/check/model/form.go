@@ -39,6 +39,12 @@ func (s *Space) flaw(n *Node) string {
 	if n.Kind == Setting {
 		return unless(owner, "only owners set the lease")
 	}
+	if n.Kind == Follow {
+		return unless(owner, "only owners follow a list")
+	}
+	if n.Suspension > 0 {
+		return s.suspensionFlaw(n, asOwner)
+	}
 	if n.Kind == Policy {
 		return unless(owner && !slices.ContainsFunc(n.Replaceable, func(id ID) bool { return !isHold(s.byID[id]) }), "only owners make a policy, and list hold grants in it")
 	}
@@ -80,6 +86,8 @@ func (s *Space) grantFlaw(n *Node, owner bool) string {
 		return "only a hold grant that is no relay's makes a learner"
 	case !admin && !shared:
 		return "it does not narrow its parent"
+	case n.Team != ID{} && !admin && n.via.Team != n.Team:
+		return "only an admin marks a grant with a team that its parent is not of"
 	case n.Level == Hold:
 		return unless(owner && n.Scope == s.id && !n.CanShare && !n.isToScope(), "only owners grant hold, unshared, on the whole space")
 	case n.isToScope():

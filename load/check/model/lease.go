@@ -8,6 +8,9 @@ import (
 // DefaultLease is the lease of a space whose owners have not chosen one.
 const DefaultLease = 60 * time.Second
 
+// Raises reports whether a record is a setting that starts a rule set, and so says nothing of the lease.
+func (r *Record) Raises() bool { return r.Kind == Setting && r.Lease == 0 }
+
 // Lease returns for how long a peer with these records may serve without word from the hosts.
 // The latest setting counts, or the shortest of several made at once. A retired device's or a former owner's can only shorten the default.
 func (v *View) Lease() time.Duration {

@@ -48,6 +48,7 @@ const (
 	Succession
 	Policy
 	Roster
+	Follow
 )
 
 // Record is what a record says. Signatures are the caller's business.
@@ -96,6 +97,12 @@ type Record struct {
 	Overrides []ID
 	// OverridesPast exempts a grant from every remove in its past.
 	OverridesPast bool
+	// MemberList is the list that a follow record names, or that a suspension is from.
+	MemberList ID
+	// Suspension is the number of the one that a remove brings in, and Lifts that of the last which a grant is exempt from.
+	Suspension, Lifts uint64
+	// Team marks a grant.
+	Team ID
 	// Lease is the length that a setting gives the lease. None is over a century.
 	Lease time.Duration
 }

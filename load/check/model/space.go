@@ -104,7 +104,9 @@ func (s *Space) file(n *Node) {
 	case Group:
 		s.groups = append(s.groups, n)
 	case Setting:
-		s.settings = append(s.settings, n)
+		if !n.Raises() {
+			s.settings = append(s.settings, n)
+		}
 	case Roster:
 		s.rosters = append(s.rosters, n)
 	case Policy:

@@ -18,6 +18,7 @@ const (
 	blobs     = "internal/content/seal/blob.go"
 	vault     = "internal/content/vault/"
 	replicate = "internal/sync/replicate/"
+	history   = "internal/sync/history/"
 	freshness = "internal/sync/freshness/"
 )
 
@@ -39,7 +40,7 @@ var bugs = []bug{
 		{gate, " && g.DeviceLevel(device, scope) >= authority.Hold", ""},
 	}},
 	{"fetch-skips-the-gate", check.HashGrantsNothing, []edit{
-		{replicate + "fetch.go", "view.ForeseeAnswer(l.peer, sc.id) != gate.Send", "view.ForeseeAnswer(l.peer, c.space.id.Root()) != gate.Send"},
+		{replicate + "fetch.go", "view.ForeseeAnswer(l.peer, sc.ID) != gate.Send", "view.ForeseeAnswer(l.peer, c.space.id.Root()) != gate.Send"},
 		{gate, "return v.item(to, m.Item, false)", "return Send"},
 	}},
 	{"pieces-skip-the-gate", check.PermittedSends, []edit{
@@ -68,7 +69,7 @@ var bugs = []bug{
 		{replicate + "blobs.go", "return m.Item.CheckPayload(m.Payload)", "return nil"},
 	}},
 	{"orphans-kept", check.NoSideDoor, []edit{
-		{replicate + "intake.go", "\tmissing, err := s.lacking(it)\n", "it.Parents = slices.DeleteFunc(it.Parents, func(id item.ID) bool { return s.items[id] == nil })\nmissing, err := s.lacking(it)\n"},
+		{replicate + "intake.go", "\tmissing, err := s.Lacking(it)\n", "it.Parents = slices.DeleteFunc(it.Parents, func(id item.ID) bool { return s.Items[id] == nil })\nmissing, err := s.Lacking(it)\n"},
 	}},
 	{"receipt-before-fsync", check.SavedMeansTwo, []edit{
 		{replicate + "receipts.go", "case owed.ref <= n.disk.durable:", "case true:"},
@@ -77,10 +78,10 @@ var bugs = []bug{
 		{"internal/sync/store/write.go", "err := seg.file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"cut-erases-everywhere", check.NothingLost, []edit{
-		{replicate + "support.go", "switch retired := sc.retireSigners(suspect); {", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nswitch retired := sc.retireSigners(suspect); {"},
+		{history + "support.go", "switch retired := sc.RetireSigners(suspect); {", "if sc.ID == s.id.Public() {\nsc.Erase()\n}\nswitch retired := sc.RetireSigners(suspect); {"},
 	}},
 	{"removed-peer-keeps-all", check.ExactHoldings, []edit{
-		{replicate + "handover.go", "if sc.exporting == 0 && ", "if false && "},
+		{replicate + "handover.go", "if sc.Exporting == 0 && ", "if false && "},
 	}},
 	{"erased-bytes-stay-on-disk", check.ExactHoldings, []edit{
 		{replicate + "disk.go", "cfg.Store.Erase(refs)", "cfg.Store.Erase(refs[:0])"},
@@ -93,7 +94,7 @@ var bugs = []bug{
 		{vault + "thin.go", " || !typedOn[i] || spells[i] == r.Version:", " || typedOn == nil:"},
 	}},
 	{"erased-versions-stay-on-disk", check.ExactHoldings, []edit{
-		{replicate + "erasure.go", "job.refs = append(job.refs, e.refs()...)", "_ = e"},
+		{history + "erasure.go", "job.Refs = append(job.Refs, e.Refs()...)", "_ = e"},
 	}},
 	{"cascade-stops-short", check.FullCascade, []edit{
 		{cuts, "if g.spares(c, child) {\n\t\t\t\tstate = dead", "if true {\nstate = dead"},
@@ -139,7 +140,7 @@ var bugs = []bug{
 		{gate, "return !v.Graph.Covers(removal, id)", "return len(removal) == 0"},
 	}},
 	{"backdated-edits-count", check.NoBackdating, []edit{
-		{replicate + "support.go", "speaks() bool {\n", "speaks() bool {\nif e.kind == item.Version {\nreturn true\n}\n"},
+		{history + "support.go", "Speaks() bool {\n", "Speaks() bool {\nif e.Kind == item.Version {\nreturn true\n}\n"},
 	}},
 	{"get-ignores-the-version", check.IntactContent, []edit{
 		{"internal/ui/api/documents.go", `c.peer.Documents.Get(c.doc(), c.query.Get("version"))`, `c.peer.Documents.Get(c.doc(), "")`},

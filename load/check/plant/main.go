@@ -116,14 +116,6 @@ func deal(all []bug, share, shares int) (dealt []bug, err error) {
 	return dealt, nil
 }
 
-func moduleRoot(ctx context.Context) (string, error) {
-	out, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "harborline").Output()
-	if err != nil {
-		return "", fmt.Errorf("run this inside Harborline's source tree: %w", err)
-	}
-	return strings.TrimSpace(string(out)), nil
-}
-
 // run builds the load tool with the bug, and returns its verdicts.
 func (b bug) run(ctx context.Context, root string, port int) (report check.Report, err error) {
 	dir, err := os.MkdirTemp("", "plant")

@@ -48,6 +48,8 @@ type Service struct {
 	// GuestGroups returns the groups of a document's shares, and Put writes a version.
 	GuestGroups func(locate.Document) []authority.ScopeID
 	Put         func(context.Context, schema.Doc, io.Reader, schema.WriteOptions) (schema.Written, error)
+
+	settings unsavedSettings
 }
 
 // margin is what has been said about a document.
@@ -64,15 +66,14 @@ func (s *Service) margin(at locate.Document) (m margin, _ error) {
 	remarks, locked, err := s.Vault.Margin(ctx, at.Scope, at.Resource)
 	standings := s.Vault.Standings(at.Scope, vault.MarginOf(at.Scope, at.Resource))
 	erased := func(id item.ID) bool { return standings.Of(id) == standing.Erased }
-	var counting []vault.Remark
 	for _, r := range remarks {
-		if r.Standing.Admitted() {
-			counting = append(counting, r)
-		} else if r.Standing.Waits() && !r.Withheld {
+		if r.Standing.Waits() && !r.Withheld {
 			m.waiting++
 		}
 	}
-	m.threads, m.everything, m.locked = threadsOf(counting, erased), threadsOf(remarks, erased), locked
+	all, unread := s.withStandIns(at.Scope, parse(remarks))
+	counting := slices.DeleteFunc(slices.Clone(all), func(r remark) bool { return !r.Standing.Admitted() })
+	m.threads, m.everything, m.locked, err = threadsOf(counting, erased), threadsOf(all, erased), locked, cmp.Or(err, unread)
 	for i := 0; i < len(m.threads) && err == nil; i++ {
 		m.threads[i], err = s.rightful(m.threads[i])
 	}
@@ -126,10 +127,11 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 		var said []schema.Comment
 		for _, r := range t {
 			if author := authorOf(r.Author); r.Act == says {
-				said = append(said, schema.Comment{
-					ID: r.ID.String(), Author: author, AuthorName: names[author], Written: r.Written, Text: r.Text,
-					State: apitypes.State(s.Node.Writes.State(d.Scope.Space, r.ID)),
-				})
+				c := schema.Comment{ID: r.ID.String(), Author: author, AuthorName: names[author], Written: r.Written, Text: r.Text}
+				if c.State = apitypes.State(s.Node.Writes.State(d.Scope.Space, r.shown())); len(r.standIns) > 0 {
+					c.RedactedBy = names.Of(authorOf(r.redactor))
+				}
+				said = append(said, c)
 			}
 		}
 		shown := schema.Thread{Comment: said[0], Replies: said[1:], Resolved: t.resolved(), Suggestion: x.suggestion(t, d)}
@@ -200,12 +202,14 @@ func (s *Service) RemarksOf(at locate.Document, comment string) (home locate.Doc
 	if err != nil {
 		return at, nil, err
 	}
-	ids := []item.ID{id}
+	var ids []item.ID
 	for _, r := range t {
-		if r.Thread == id {
-			ids = append(ids, r.ID)
+		if r.ID == id || r.Thread == id {
+			ids = append(append(ids, r.ID), r.standIns...)
 		}
 	}
+	margin := vault.MarginOf(t.home().Scope, t.home().Resource)
+	ids = slices.DeleteFunc(ids, func(id item.ID) bool { return len(s.Node.Reader.Revisions(at.Scope.Space, margin, id)) == 0 })
 	return t.home(), ids, nil
 }
 
@@ -310,6 +314,7 @@ func (s *Service) write(ctx context.Context, doc schema.Doc, state schema.State,
 	if err != nil {
 		return schema.Commented{}, locate.About(doc, err)
 	}
+	s.NoteUnsaved(ctx)
 	written, err := s.Progress.Finish(ctx, wait, vault.Entry{Scope: e.home.Scope, Version: id})
 	if e.Act == accepts {
 		if err == nil {

@@ -47,6 +47,10 @@ type entry struct {
 	Result item.ID `cbor:"9,keyasint,omitzero"`
 	// Mentions are the people whom Text names after an @, as its author knew them.
 	Mentions []identity.PersonID `cbor:"10,keyasint,omitempty"`
+	// Was is the remark that it stands for, which was written for the document's old place and never sent.
+	Was item.ID `cbor:"11,keyasint,omitzero"`
+	// Replaces makes it the redacted wording of another comment.
+	Replaces *original `cbor:"12,keyasint,omitempty"`
 }
 
 // Words returns the text in a remark's data, and any words that it suggests. One that only resolves or reopens a thread has none.
@@ -58,7 +62,7 @@ func Said(data []byte) string { return entryOf(data).Text }
 // Summary is Words, or for a remark that has none, what it does.
 func Summary(data []byte) string {
 	e := entryOf(data)
-	deeds := map[act]string{says: "suggests a cut", resolves: "resolves a thread", reopens: "reopens a thread", pins: "keeps a thread's place", accepts: "accepts a suggestion", declines: "declines a suggestion"}
+	deeds := map[act]string{says: "suggests a deletion", resolves: "resolves a thread", reopens: "reopens a thread", pins: "keeps a thread's place", accepts: "accepts a suggestion", declines: "declines a suggestion"}
 	return cmp.Or(strings.ToValidUTF8(e.words(), ""), "("+cmp.Or(deeds[e.Act], "says nothing")+")")
 }
 
@@ -80,6 +84,20 @@ func (e entry) words() string {
 type remark struct {
 	vault.Remark
 	entry
+	// standIns are the redacted wordings that are shown in its place, the first of them by redactor.
+	standIns []item.ID
+	redactor identity.DeviceID
+}
+
+// parse leaves out the remarks that cannot be read, or are malformed.
+func parse(remarks []vault.Remark) (all []remark) {
+	for _, r := range remarks {
+		var e entry
+		if !r.Withheld && codec.Unmarshal(r.Data, &e) == nil && len(e.Text) <= maxText && utf8.ValidString(e.Text) {
+			all = append(all, remark{Remark: r, entry: e})
+		}
+	}
+	return all
 }
 
 // thread is a first comment and all that followed from it, in order.
@@ -87,14 +105,7 @@ type thread []remark
 
 // threadsOf depends only on the set of remarks. A thread whose first comment is not among them
 // begins with its first reply, unless that comment has been erased, which takes its replies with it.
-func threadsOf(remarks []vault.Remark, erased func(item.ID) bool) (threads []thread) {
-	var all []remark
-	for _, r := range remarks {
-		var e entry
-		if !r.Withheld && codec.Unmarshal(r.Data, &e) == nil && len(e.Text) <= maxText && utf8.ValidString(e.Text) {
-			all = append(all, remark{r, e})
-		}
-	}
+func threadsOf(all []remark, erased func(item.ID) bool) (threads []thread) {
 	slices.SortFunc(all, func(a, b remark) int {
 		return cmp.Or(cmp.Compare(a.Turn, b.Turn), a.Written.Compare(b.Written), bytes.Compare(a.ID[:], b.ID[:]))
 	})

@@ -66,6 +66,8 @@ type job struct {
 	moves map[item.ResourceID][]vault.Entry
 	// unfinished are the moves into the document whose copies had not been saved.
 	unfinished []moves.Move
+	// inRival is set while the copy of a move that has lost is erased. Its original is reached from the move that stands.
+	inRival bool
 	// followed are the withheld originals that have been seen to. Writers can make the moves go round.
 	followed []vault.Doc
 	// copies and namesakes stay, unless they turn out to be among the documents that are destroyed.
@@ -248,7 +250,6 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	if err := j.Comments.Outlast(j.ctx, at.Scope, at.Resource, only); err != nil {
 		return err
 	}
-	j.Life.LogFailure("noting what stays of erased versions", j.Moves.Settler.NoteRemnants(j.ctx, at.Doc(), only)) // It must not stop the erasure.
 	return j.order(at.Doc(), only)
 }
 

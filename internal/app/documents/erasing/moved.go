@@ -39,20 +39,26 @@ func (j *job) eraseEarlier(at locate.Document) error {
 	earlier := j.movedInto(at.Resource)
 	delete(j.moves, at.Resource) // Writers can make the moves go round.
 	withheld := j.withheldOrigins(at)
-	if len(withheld) == 0 && j.first(at).Action == document.MovedHere && !slices.ContainsFunc(earlier, func(old vault.Entry) bool { return old.Scope != at.Scope }) {
+	if len(withheld) == 0 && !j.inRival && j.first(at).Action == document.MovedHere && !slices.ContainsFunc(earlier, func(old vault.Entry) bool { return old.Scope != at.Scope }) {
 		j.stays(staysWhereItWas)
 	}
 	if err := j.eraseWithheld(withheld, at); err != nil {
 		return err
 	}
+	gaveWay := map[item.ResourceID]bool{} // Their common original shows that, and is about to go.
 	for _, old := range earlier {
-		was := locate.Document{Scope: old.Scope, Resource: old.Resource}
+		gaveWay[old.Resource] = j.Vault.GaveWay(vault.Doc{Scope: old.Scope, Resource: old.Resource}, at.Doc())
+	}
+	for _, old := range earlier {
+		was, isRival := locate.Document{Scope: old.Scope, Resource: old.Resource}, gaveWay[old.Resource]
 		var err error
 		switch {
-		case old.Scope == at.Scope: // Any writer can say that a document went on as this one, so it is named and not erased.
+		case old.Scope == at.Scope && !isRival: // Any writer can say that a document went on as this one, so it is named and not erased.
 			j.stays(staysTakenIn, old.Path)
-		case at.Scope != publication.ScopeOf(at.Scope.Space) && j.isMove(was, at) && j.mayEraseWhole(was):
-			err = j.eraseOld(was, at)
+		case at.Scope != publication.ScopeOf(at.Scope.Space) && (isRival || j.isMove(was, at)) && j.mayEraseWhole(was):
+			outer := j.inRival
+			j.inRival = outer || isRival
+			err, j.inRival = j.eraseOld(was, at), outer
 		default:
 			j.stays("its history in %s, until an admin erases the deleted document %q there", j.Catalog.ScopePath(old.Scope), old.Path)
 			err = j.eraseEditsAfterMove(was.Doc())
@@ -149,7 +155,9 @@ func (j *job) noteOtherMoves(was, erased locate.Document) error {
 		}
 		told[end.Successor] = true
 		there, found := j.Vault.Successor(end)
-		if !found {
+		if found && there.Resource == erased.Resource { // It has given way to this one.
+			continue
+		} else if !found {
 			j.stays("any copy in a second place that it was moved to from %s", j.Catalog.ScopePath(was.Scope))
 			continue
 		}

@@ -107,8 +107,11 @@ func (f *folder) comesFromErased(u *upload) bool {
 	})
 }
 
+// passages are the texts that an answer has noted, by the door that each went through.
+type passages map[*door.Door][]copyredact.Sent
+
 // passDoor applies rule 4 to the held files under some roots. It fails if that brings news which the user has not been shown. Any goroutine may call it.
-func (f *folder) passDoor(ctx context.Context, roots set[key]) error {
+func (f *folder) passDoor(ctx context.Context, roots set[key]) (passages, error) {
 	shown := map[*record]string{}
 	f.index.anyHold(func(r *record) bool {
 		if r.hasNewReaders() && r.Hold.Of != (item.ResourceID{}) && within(roots, f.Naming.key(r.Name)) {
@@ -127,17 +130,17 @@ func (f *folder) passDoor(ctx context.Context, roots set[key]) error {
 		}
 	}
 	ctx = door.Begin(ctx, 0)
-	sent := map[*door.Door][]copyredact.Sent{}
+	sent := passages{}
 	for r, before := range shown {
 		if err := f.Holder(f.scope.Space).Door.Hear(ctx, f.scope); err != nil {
-			return err
+			return nil, err
 		}
 		// Any other refusal is of a document that has ended or is in dispute. The file is the user's own all the same.
 		way := f.Holder(r.From.Space).Door
 		if text, err := way.Settle(ctx, vault.Doc{Scope: r.From, Resource: r.Hold.Of}); door.IsUnheard(err) || schema.CodeOf(err) == schema.CodeUnavailable {
-			return err
+			return nil, err
 		} else if now, _ := state(r); now != before {
-			return door.ErrChanged(r.Name)
+			return nil, door.ErrChanged(r.Name)
 		} else if err == nil {
 			file := way.Sending(text)
 			if file.Dragged = true; way == f.Holder(f.scope.Space).Door {
@@ -148,10 +151,25 @@ func (f *folder) passDoor(ctx context.Context, roots set[key]) error {
 	}
 	for way, texts := range sent {
 		if err := way.LateCuts.Expect(texts...); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return ctx.Err()
+	return sent, ctx.Err()
+}
+
+// endLatePassages is for an answer that came while an earlier one was sending its files, and so missed [folder.endPassage].
+// Left open, they would have all that the other identity writes next taken for their copies.
+func (f *folder) endLatePassages(sent passages) {
+	waiting := set[item.ResourceID]{}
+	for _, r := range f.index.all(held) {
+		waiting.add(r.Hold.Of)
+	}
+	for way, texts := range sent {
+		late := slices.DeleteFunc(texts, func(text copyredact.Sent) bool {
+			return text.To != vault.Scope{} || waiting.has(text.Original.Resource)
+		})
+		way.LateCuts.Life.LogFailure("noting a dragged file", way.LateCuts.Arrived(late...))
+	}
 }
 
 // gainFrom returns the IDs of those who could newly read a file from some scopes, in order.

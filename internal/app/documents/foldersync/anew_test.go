@@ -29,7 +29,8 @@ func TestAHeldFilesQuestionFollowsWhatHappensMeanwhile(t *testing.T) {
 		"erased": func(n *newsroom) {
 			must(n.ann.Erase(n.t.Context(), client.EraseRequest{Doc: testnet.Doc("news/second:story.md")}))
 		},
-		", ": func(n *newsroom) { n.member("Cat", client.Read, false) }, // It lists two readers.
+		", ":  func(n *newsroom) { n.member("Cat", client.Read, false) }, // It lists two readers.
+		"Dee": func(n *newsroom) { n.member("Dee", client.Read, false) }, // Her name comes after her grant.
 	} {
 		t.Run(told, func(t *testing.T) {
 			n, ann, bob, _ := withHeld(t)

@@ -24,14 +24,16 @@ func (m *Manager) Allow(ctx context.Context, path, answers string) (int, error) 
 	if err != nil {
 		return 0, err
 	}
+	sent := map[*folder]passages{}
 	for _, f := range m.siblings() {
 		if name, inside := nameIn(f.location, location); inside {
-			if err := f.passDoor(ctx, set[key]{f.Naming.key(name): {}}); err != nil {
+			if sent[f], err = f.passDoor(ctx, set[key]{f.Naming.key(name): {}}); err != nil {
 				return 0, err
 			}
 		}
 	}
 	return m.answer(ctx, path, func(f *folder, roots set[key]) (int, error) {
+		f.endLatePassages(sent[f])
 		if err := f.checkShown(roots, answers); err != nil {
 			return 0, err
 		}

@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"errors"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/base/lazyre"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -81,7 +81,7 @@ func (c *catalog) set(resource item.ResourceID, doc *listed, touch func(item.Res
 	touch(resource)
 }
 
-var conflictMark = regexp.MustCompile(` \(conflict [0-9a-f]{8}\)`)
+var conflictMark = lazyre.New(` \(conflict [0-9a-f]{8}\)`)
 
 func isConflictCopy(name string) bool {
 	return strings.Contains(name, " (conflict ") && conflictMark.MatchString(path.Base(name))

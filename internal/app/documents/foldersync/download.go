@@ -1,8 +1,10 @@
 package foldersync
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -102,6 +104,7 @@ func (f *folder) stage(d *download, in dir, base string) error {
 	if err = cmp.Or(err, in.disk.ctx.Err()); err != nil {
 		return err
 	}
+	var source io.Reader = content
 	d.foreign, d.dir = content.Entry.Author != f.device(), in.id()
 	// Of a version's mode, only whether it is executable counts.
 	executable, perm := content.Entry.Mode&0o100 != 0, fs.FileMode(0o666)
@@ -125,7 +128,15 @@ func (f *folder) stage(d *download, in dir, base string) error {
 		if err != nil {
 			return err
 		}
-		d.parting = f.shapes.Parting(f.ctx, old, f.sampleOf(&record{Resource: d.doc.resource, Version: d.doc.version}))
+		next, err := readSample(content, d.doc.size)
+		if err != nil {
+			return err
+		}
+		if d.parting = f.shapes.Parting(f.ctx, old, next); next.Whole {
+			source = bytes.NewReader(next.Content)
+		} else if _, err := content.Seek(0, io.SeekStart); err != nil {
+			return err
+		}
 	} else if database, beside := databaseOf(base); beside && in.isDatabase(database) {
 		return errSideFile
 	}
@@ -143,7 +154,7 @@ func (f *folder) stage(d *download, in dir, base string) error {
 	if err != nil {
 		return err
 	}
-	if d.sum, err = copySum(in.disk.ctx, file, content); err == nil && d.was != nil {
+	if d.sum, err = copySum(in.disk.ctx, file, source); err == nil && d.was != nil {
 		_ = file.Chmod(perm) // past the umask; some filesystems have no modes
 	}
 	d.head = headOf(file, d.doc.size)

@@ -93,14 +93,15 @@ func (f *folder) flush(staged unsynced) error {
 	for name := range f.unsynced {
 		staged[name] = name
 	}
-	if err := f.disk.sync(staged); err != nil {
-		return err
+	var store errgroup.Group // Neither has to be durable before the other.
+	if downloading || f.index.dirty() {
+		store.Go(func() error { return f.node().Sync(f.ctx) })
 	}
-	clear(f.unsynced)
-	if !downloading && !f.index.dirty() {
-		return nil
+	err := f.disk.sync(staged)
+	if err == nil {
+		clear(f.unsynced)
 	}
-	if err := f.node().Sync(f.ctx); err != nil || !f.index.dirty() {
+	if err = cmp.Or(err, store.Wait()); err != nil || !f.index.dirty() {
 		return err
 	}
 	if err := f.disk.step(OpRecord, top); err != nil {

@@ -52,6 +52,9 @@ type folder struct {
 	ctx  context.Context
 	stop context.CancelFunc
 	done chan struct{}
+	// reading is [folder.readAhead], which begins when the folder has first caught up.
+	reading  sync.WaitGroup
+	readOnce sync.Once
 
 	// disk is open during a pass.
 	disk     *disk
@@ -141,6 +144,7 @@ type view struct {
 
 func (f *folder) run() {
 	defer close(f.done)
+	defer f.reading.Wait()
 	defer f.dropView()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -354,6 +358,7 @@ func (f *folder) checkCaughtUp() {
 		return
 	}
 	f.caughtUp = true
+	f.readOnce.Do(func() { f.reading.Go(f.readAhead) })
 	// The Node is ahead of its events.
 	for _, doc := range f.node().Reader.Documents(f.scope.Space, f.scope.ID) {
 		if known := f.catalog.docs[doc.Resource]; known == nil || len(doc.Heads) != 1 || doc.Heads[0] != known.version {

@@ -107,6 +107,13 @@ func (f *folder) announce(u *upload) {
 	}
 }
 
+// endPassage tells the identity that a held file came from that it has been sent. Nothing else can tell it which document that made.
+func (f *folder) endPassage(u *upload) {
+	if r := f.index.records[held][u.key]; r != nil && r.hasNewReaders() && r.Hold.Of != (item.ResourceID{}) {
+		f.Holder(r.From.Space).Door.LateCuts.DragArrived(r.Hold.Of)
+	}
+}
+
 // arrivalOf returns what a folder has made of another's document, or nil. Any goroutine may call it.
 func (x *index) arrivalOf(original item.ResourceID) *arrival {
 	if r := x.lookup(arrived, original); r != nil {

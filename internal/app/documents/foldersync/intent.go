@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -62,7 +61,7 @@ func (f *folder) intendToSend(batch []*upload) error {
 			f.noteArrival(u, r.Resource)
 		} else {
 			if rand.Read(u.seed[:]); u.replaces != nil && !f.mayBringBack(u) {
-				u.seed = vault.SeedReplacing(u.replaces.Resource)
+				u.seed = item.ReplacementNonce(u.replaces.Resource)
 			}
 			resource := item.AnchorOf(f.scope.Space, f.scope.ID).Resource(u.seed)
 			f.index.put(record{Kind: adding, Name: u.name, Resource: resource, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Undid: u.undid})

@@ -65,18 +65,25 @@ func (f *folder) endLeaving() error {
 		doc := f.catalog.docs[r.Resource]
 		if _, unknown := f.unread[r.Resource]; unknown {
 			continue
-		} else if doc == nil || f.level < authority.Write || f.index.byResource[r.Resource] != nil {
+		} else if doc == nil && !f.wasMovedByAnother(r.Resource) || f.level < authority.Write || f.index.byResource[r.Resource] != nil {
 			over = append(over, r)
 		} else if m, found := f.moveOf(r.Resource, r.Version, others); found {
 			if begun, over = append(begun, m), append(over, r); f.OnMove(m.From, m.To) {
 				f.withdrawn[r.Name] = time.Now()
 			}
+		} else if doc == nil {
+			over = append(over, r)
 		} else if complete && !f.isOnItsWay(r, answers, others) {
 			if over = append(over, r); !service.IsLeaving(r.Resource) {
 				if err := f.end(r, doc); err != nil {
 					return err
 				}
 			}
+		}
+	}
+	if len(begun) > 0 { // If the peer stops before the moves are stored, their records begin them again.
+		if err := f.flush(nil); err != nil {
+			return err
 		}
 	}
 	if err := service.Begin(f.ctx, append(begun, f.movesOfDeleted(others)...)...); err != nil {
@@ -91,6 +98,12 @@ func (f *folder) endLeaving() error {
 		f.wakeAt(time.Now().Add(minRetry))
 	}
 	return nil
+}
+
+// wasMovedByAnother reports whether a colleague's move has ended a document. A drag of its file is then a rival move, though this device stopped before it could begin that.
+func (f *folder) wasMovedByAnother(resource item.ResourceID) bool {
+	now, err := f.vault().Stat(f.scope, resource, item.ID{})
+	return err == nil && now.Action == document.MovedAway && now.Author != f.device()
 }
 
 // isOnItsWay is rule 2.

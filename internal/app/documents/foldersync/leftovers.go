@@ -3,11 +3,12 @@ package foldersync
 import (
 	"io/fs"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"harborline/internal/base/lazyre"
 )
 
 // The names that folders leave out, in lower case.
@@ -75,7 +76,7 @@ func whyNoFile(base string) error {
 }
 
 // rsyncName is a dot, a file's name, a dot and six random characters.
-var rsyncName = regexp.MustCompile(`^\..+\.([A-Za-z0-9]{6})$`)
+var rsyncName = lazyre.New(`^\..+\.([A-Za-z0-9]{6})$`)
 
 // mayBeRsyncs reports whether a name may be that of a file which rsync is receiving. A word at the end, as in ".env.backup", shows that it is not.
 // The name alone proves nothing, as ".notes.2026Q1" shows. But rsync keeps its file open, and closed to other users, until it is whole.
@@ -88,7 +89,7 @@ func mayBeRsyncs(base string) bool {
 }
 
 // randomEnd follows an extension, and has a capital after a small letter, as no word or date has.
-var randomEnd = regexp.MustCompile(`^\..+\..+\.\w*[a-z]\d*[A-Z]\w*$`)
+var randomEnd = lazyre.New(`^\..+\..+\.\w*[a-z]\d*[A-Z]\w*$`)
 
 // isRsyncs reports whether a file is one that rsync is receiving, or has left behind. Just before it renames one, only the name can tell.
 func isRsyncs(base string, info fs.FileInfo) bool {

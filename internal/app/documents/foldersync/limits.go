@@ -52,6 +52,8 @@ const (
 	diskBlock, maxTrailer = 4096, 66 << 10
 	// freeAppends is how many times in quick succession a file may grow, and be sent each time.
 	freeAppends = 6
+	// At a start, the histories of maxInHand documents are read ahead, if they have longHistory versions.
+	maxInHand, longHistory = 4, 100
 	// maxProblems bounds the problems that are listed.
 	maxProblems = 100
 	// minGarbage is how many superseded entries the index's log may always hold.
@@ -92,6 +94,8 @@ const (
 	maxHandover = 10 * time.Minute
 	// successionFor is how long a colleague may be away, and still have a removal reach a file that was saved anew.
 	successionFor = 90 * 24 * time.Hour
+	// inHandFor is how long after its last save a user is taken to be still at work on a document.
+	inHandFor = 4 * 24 * time.Hour
 	// coarsestClock is the tick of FAT's timestamps. Within it, an equal stamp proves nothing.
 	coarsestClock = 2 * time.Second
 	// The whole folder is scanned this often, with and without events.

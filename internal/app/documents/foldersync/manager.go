@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/guard/audience"
 	"harborline/internal/app/guard/door"
 	"harborline/internal/app/local/home"
+	"harborline/internal/app/lookup/note"
 	"harborline/internal/app/merging/moves"
 	"harborline/internal/app/merging/revival"
 	"harborline/internal/authority"
@@ -205,20 +206,21 @@ func (m *Manager) siblings() []*folder { return *m.folders.Load() }
 
 // HandleNode takes one event of the Node. It never waits.
 func (m *Manager) HandleNode(e replicate.Event) {
+	space, resource := e.Space, e.Resource // A closure that used e would put every event on the heap.
 	for _, f := range m.siblings() {
 		if e.Kind == replicate.RecordsAdded {
-			f.askAnew(func(r *record) bool { return e.Space == f.scope.Space || e.Space == r.From.Space })
+			f.askAnew(func(r *record) bool { return space == f.scope.Space || space == r.From.Space })
 		}
 		if e.Kind == replicate.StateChanged {
-			f.hearOf(e.Resource)
+			f.hearOf(resource)
 		}
-		if f.scope.Space != e.Space {
+		if f.scope.Space != space {
 			continue
 		}
 		switch e.Kind {
 		case replicate.StateChanged:
 			if f.scope.ID == e.Scope {
-				f.inbox.post(func(m *mail) { m.tell(e.Resource) })
+				f.inbox.post(func(m *mail) { m.tell(resource) })
 			}
 		case replicate.ScopeLost, replicate.ScopeErased:
 			// A new grant may follow before the folder looks.
@@ -232,14 +234,18 @@ func (m *Manager) HandleNode(e replicate.Event) {
 
 // HandleVault takes one event of the Vault. It never waits.
 func (m *Manager) HandleVault(e vault.Event) {
+	scope, resource := e.Scope, e.Resource
+	names := e.Kind == vault.NoteChanged && e.Topic == note.Member{}.Topic()
 	for _, f := range m.siblings() {
-		f.askAnew(func(r *record) bool { return r.From == e.Scope && r.Hold.Of == e.Resource })
-		f.hearOf(e.Resource)
-		if f.scope == e.Scope && (e.Kind == vault.Readable || e.Kind == vault.Changed) {
-			f.inbox.post(func(m *mail) { m.tell(e.Resource) })
-		} else if f.scope == e.Scope && e.Kind == vault.Erased {
+		f.askAnew(func(r *record) bool {
+			return r.From == scope && r.Hold.Of == resource || names && scope.Space == f.scope.Space
+		})
+		f.hearOf(resource)
+		if f.scope == scope && (e.Kind == vault.Readable || e.Kind == vault.Changed) {
+			f.inbox.post(func(m *mail) { m.tell(resource) })
+		} else if f.scope == scope && e.Kind == vault.Erased {
 			f.inbox.post(func(m *mail) {
-				m.tell(e.Resource)
+				m.tell(resource)
 				m.retry, m.calls = true, append(m.calls, func() { f.scrubbed = false })
 			})
 		}

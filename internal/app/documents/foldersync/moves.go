@@ -2,13 +2,13 @@ package foldersync
 
 import (
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
 
 	"harborline/internal/base/await"
+	"harborline/internal/base/lazyre"
 )
 
 // Renames are found for the whole folder at once, and made in the index before
@@ -347,7 +347,7 @@ func (s *shuffle) dropSaves() {
 	}
 }
 
-var scratchWord = regexp.MustCompile(`(?i)(^|[^a-z])(bak|backups?|old|orig|tmp|temp)([^a-z]|$)`)
+var scratchWord = lazyre.New(`(?i)(^|[^a-z])(bak|backups?|old|orig|tmp|temp)([^a-z]|$)`)
 
 // isScratchOf reports whether a program might give a name to a backup of a file, or to a save in progress.
 func isScratchOf(name, file string) bool {
@@ -357,7 +357,7 @@ func isScratchOf(name, file string) bool {
 
 func stem(name string) string { return strings.TrimSuffix(path.Base(name), path.Ext(name)) }
 
-var number = regexp.MustCompile(`[0-9]+`)
+var number = lazyre.New(`[0-9]+`)
 
 // series returns what the names of numbered files have in common.
 func series(name string) string {

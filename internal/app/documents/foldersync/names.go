@@ -4,11 +4,12 @@ import (
 	"iter"
 	"path"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"harborline/internal/base/lazyre"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -35,7 +36,7 @@ func anyPart(name string, is func(part string) bool) bool {
 }
 
 // windowsAlias matches names that Windows refuses, or reads as another name.
-var windowsAlias = regexp.MustCompile(`[<>:"|?*]|[. ]$|` + shortName)
+var windowsAlias = lazyre.New(`[<>:"|?*]|[. ]$|` + shortName)
 
 // shortName is the pattern of the second names that Windows gives to files, such as "REPORT~1.DOC".
 const shortName = `^[^~]{1,6}~[0-9]+(\.[^.]{1,3})?$`

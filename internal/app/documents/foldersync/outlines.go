@@ -129,13 +129,13 @@ func (f *folder) keepOutline(resource item.ResourceID, file revival.Parting) {
 func readSample(content io.Reader, size int64) (revival.Sample, error) {
 	whole := size <= revival.MaxCompared
 	if !whole {
-		content = io.LimitReader(content, diskBlock)
+		content, size = io.LimitReader(content, diskBlock), diskBlock
 	}
-	data, err := io.ReadAll(content)
-	if err != nil {
+	data := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	if _, err := data.ReadFrom(content); err != nil {
 		return revival.Sample{}, err
 	}
-	return revival.Sample{Content: data, Whole: whole}, nil
+	return revival.Sample{Content: data.Bytes(), Whole: whole}, nil
 }
 
 func (in dir) sample(base string, at stamp, growing bool) (sample revival.Sample, err error) {

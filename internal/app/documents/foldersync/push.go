@@ -252,7 +252,7 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	} else if err := in.disk.step(OpSend, u.name); err != nil {
 		return err
 	}
-	w := vault.Write{Time: time.Unix(0, u.stamp.Modified), Bulk: bulk, Seed: u.seed, MayDuplicate: u.was == nil}
+	w := vault.Write{Time: time.Unix(0, u.stamp.Modified), Bulk: bulk, Seed: u.seed, MayDuplicate: true}
 	if u.was == nil || u.was.Stamp.Executable != u.stamp.Executable {
 		w.Mode = modeOf(u.stamp.Executable)
 	}
@@ -405,6 +405,7 @@ func (f *folder) pushed(u *upload) {
 		f.unsynced[u.name] = u.name
 		f.unsynced.entry(u.name)
 	}
+	f.endPassage(u)
 	f.release(u.key, u.wrote != nil)
 	delete(f.allowed, u.key)
 	f.track(r)

@@ -4,8 +4,9 @@ import (
 	"encoding/binary"
 	"maps"
 	"path/filepath"
-	"regexp"
 	"unicode/utf16"
+
+	"harborline/internal/base/lazyre"
 
 	"golang.org/x/sys/windows"
 )
@@ -70,7 +71,7 @@ func (w *watcher) run(to *inbox, locks *locks) {
 	}
 }
 
-var isShortName = regexp.MustCompile(shortName).MatchString
+var isShortName = lazyre.New(shortName).MatchString
 
 // deliver reads a chain of FILE_NOTIFY_INFORMATION.
 func (w *watcher) deliver(events []byte, to *inbox, locks *locks) {

@@ -3,11 +3,11 @@ package search
 import (
 	"io"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"harborline/internal/base/lazyre"
 	"harborline/internal/content/wordindex"
 	"harborline/schema"
 )
@@ -27,7 +27,7 @@ type condition struct {
 type filter func(*document, stamp) bool
 
 // token matches a minus, a filter's name, and a word or a phrase.
-var token = regexp.MustCompile(`(-?)(?:(?i:(folder|type|after|before):)("[^"]*"?|[^\s\pZ"]*)|("[^"]*"?|[^\s\pZ"]+))`)
+var token = lazyre.New(`(-?)(?:(?i:(folder|type|after|before):)("[^"]*"?|[^\s\pZ"]*)|("[^"]*"?|[^\s\pZ"]+))`)
 
 func parseQuery(text string) (q query, _ error) {
 	var or, not bool

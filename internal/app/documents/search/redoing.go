@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -17,18 +16,13 @@ import (
 // Some documents are read a second time, when there is nothing else to read and with no search waiting:
 // those with pictures, and those that were too hard, since the machine may only have been busy.
 
-// scannerVariable names the languages of scans, or is "off".
-const scannerVariable = "HARBORLINE_OCR"
-
 func (s *Service) findScanner() {
 	s.findingScanner.Do(func() {
-		if wanted := os.Getenv(scannerVariable); wanted != "off" {
-			scanner, err := filetext.FindScanner(s.Life.Ctx, wanted)
-			s.Life.LogFailure("looking for Tesseract", err)
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.collection.scanner = scanner
-		}
+		scanner, err := filetext.UsersScanner(s.Life.Ctx)
+		s.Life.LogFailure("looking for Tesseract", err)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.collection.scanner = scanner
 	})
 }
 

@@ -125,8 +125,10 @@ func (s *Service) searchable(waiting context.Context, within vault.Scope) (scope
 			continue
 		}
 		var reason string
-		if report := library.Arrival.AwaitReport(in, until, awaitsync.Settled); report.State <= freshness.Fetching {
-			reason = awaitsync.Reasons[report.State]
+		if library.Node.Parked(in.Space) {
+			reason = replicate.ErrParked.Error()
+		} else if report := library.Arrival.AwaitReport(in, until, awaitsync.Settled); report.State <= freshness.Fetching {
+			reason = awaitsync.Reason(report)
 		} else {
 			s.Life.WaitWhile(waiting, func() bool { return library.Vault.AwaitsKey(in) })
 			if scopes = append(scopes, in); library.Vault.Locked(in) > 0 {

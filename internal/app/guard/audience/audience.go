@@ -197,19 +197,11 @@ func (Guard) Findings(ctx context.Context, content io.Reader) ([]schema.Warning,
 }
 
 func (p *Passed) examine(ctx context.Context, clean bool, use memshare.Use) error {
-	var start bytes.Buffer
-	n, err := start.ReadFrom(io.LimitReader(p.Content, smallFile))
-	if err == nil && n == smallFile {
-		if err = memshare.Take(ctx, use, maxExamined); err == nil {
-			_, err = start.ReadFrom(io.LimitReader(p.Content, maxExamined+1-n))
-		}
-	}
+	file, again, err := readWhole(ctx, p.Content, use)
 	if err != nil {
 		return err
 	}
-	file := start.Bytes()
-	p.Content = io.MultiReader(&start, p.Content)
-	if len(file) > maxExamined {
+	if p.Content = again; file == nil {
 		p.Warnings = []schema.Warning{{Kind: schema.WarnUnchecked, Field: "the file", Value: fmt.Sprintf("it is larger than %d MiB", maxExamined>>20)}}
 		return nil
 	}

@@ -96,6 +96,20 @@ func (d *Door) Prepare(ctx context.Context, exit Exit) (Examined, error) {
 	return cleared.Examined, err
 }
 
+// Preview returns the cleaned copy that would leave, if there would be one. It is for the device's own user, and clears nothing.
+func (d *Door) Preview(ctx context.Context, exit Exit) (_ Examined, cleaned []byte, _ error) {
+	text, err := d.settleHere(ctx, exit.From, exit.Version)
+	if err != nil {
+		return Examined{}, nil, err
+	}
+	exit.Consent = schema.Consent{Confirmed: true}
+	passed, err := d.ask(ctx, exit, text)
+	if err == nil && passed.Cleaned {
+		cleaned, err = io.ReadAll(passed)
+	}
+	return passed.Examined, cleaned, err
+}
+
 var crossedCopy = schema.Warning{Kind: schema.WarnHidden, Field: "a copy", Value: "it may have what a colleague took out of the document that it was copied from"}
 
 // ask takes a settled text through the audience guard, and applies the third rule.

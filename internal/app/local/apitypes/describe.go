@@ -18,6 +18,7 @@ func Words(names schema.Names) authority.Names {
 	return authority.Names{
 		Person: func(id identity.PersonID) string { return names.Of(id.String()) },
 		Scope:  func(id authority.ScopeID) string { return names.Of(Audience(id)) },
+		Team:   func(id authority.TeamID) string { return names.Of(id.String()) },
 		Date:   func(d authority.EndDate) string { return Date(d).Format("2006-01-02 15:04 MST") },
 	}
 }
@@ -27,7 +28,7 @@ func Grant(grant authority.Grant) schema.Grant {
 	return schema.Grant{
 		Grant: grant.ID.String(), Issuer: grant.By.String(), Person: ID(grant.To.Person), Group: Audience(grant.To.Scope),
 		Scope: grant.Scope.String(), Level: Level(grant.Level), CanShare: grant.CanShare, Via: ID(grant.Via),
-		NoHistory: grant.NoHistory, Until: Date(grant.Until), RenewedBy: ID(grant.RenewedBy), Live: grant.EndedBy == nil,
+		NoHistory: grant.NoHistory, Until: Date(grant.Until), RenewedBy: ID(grant.RenewedBy), Live: grant.EndedBy == nil, Team: ID(grant.Team),
 	}
 }
 

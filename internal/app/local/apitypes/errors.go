@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"regexp"
 	"syscall"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/base/lazyre"
 	"harborline/internal/base/memshare"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -34,11 +34,12 @@ func Error(err error) *schema.Error {
 		hint  string
 	}{
 		{replicate.ErrContentGone, schema.CodeNotFound, "unless a peer that is away has it, write the document again, or restore or erase a version; `harborline log` lists them"},
-		{vault.ErrDisputed, schema.CodeConflict, "`get --version` reads each; a writer chooses with `harborline set-aside accept VERSION` or `decline VERSION`, or under To review in the app"},
-		{vault.ErrSetAside, schema.CodeNotFound, "`harborline set-aside` lists its versions, which `get --version` reads and a writer can accept"},
+		{vault.ErrDisputed, schema.CodeConflict, "`get --version` reads each; a writer chooses with `harborline inbox set-aside accept VERSION` or `decline VERSION`, or under To review in the app"},
+		{vault.ErrSetAside, schema.CodeNotFound, "`harborline inbox set-aside` lists its versions, which `get --version` reads and a writer can accept"},
 		{vault.ErrStub, schema.CodeNotFound, "ask someone who has the history"},
 		{vault.ErrNotFound, schema.CodeNotFound, "`harborline ls SCOPE` lists the documents, and `harborline status` shows whether more are on their way"},
 		{await.ErrBusy, schema.CodeUnavailable, "nothing was changed; let that write finish, or stop it, and try again"},
+		{memshare.ErrPaused, schema.CodeUnavailable, "nothing was written; send it again"},
 		{memshare.ErrBusy, schema.CodeUnavailable, "let other uploads and downloads finish, or stop them, and try again"},
 		{vault.ErrExists, schema.CodeExists, ""},
 		{vault.ErrNoKey, schema.CodeNoKey, "it comes as soon as another reader of the scope is online; try again then"},
@@ -55,7 +56,8 @@ func Error(err error) *schema.Error {
 		{authority.ErrForbidden, schema.CodeForbidden, "`harborline who SCOPE` lists the admins, who can do this"},
 		{authority.ErrNotFound, schema.CodeNotFound, ""},
 		{authority.ErrMalformed, schema.CodeInvalid, ""},
-		{authority.ErrUnknownRules, schema.CodeInvalid, ""},
+		{authority.ErrUnknownRules, schema.CodeUpgrade, ""},
+		{replicate.ErrParked, schema.CodeUpgrade, "nothing is lost, and your other spaces carry on"},
 		{store.ErrFull, schema.CodeFull, freeSpace},
 		{replicate.ErrNoRoom, schema.CodeFull, freeSpace},
 		{replicate.ErrClosed, schema.CodeUnavailable, stopping},
@@ -76,7 +78,7 @@ func Error(err error) *schema.Error {
 }
 
 // wholeID matches an ID that stands as a word, and so is no part of a path.
-var wholeID = regexp.MustCompile(`(^|[\s(])([0-9a-f]{12})[0-9a-f]{52}\b`)
+var wholeID = lazyre.New(`(^|[\s(])([0-9a-f]{12})[0-9a-f]{52}\b`)
 
 // shortenIDs cuts the IDs that the layers below put in their errors to what a person can read.
 func shortenIDs(message string) string { return wholeID.ReplaceAllString(message, "$1$2") }

@@ -47,6 +47,6 @@ func (k *Keeper) Run(ctx context.Context) {
 		if k.Update() {
 			wait = lookEveryWhenLight
 		}
-		_ = await.Sleep(ctx, wait) // the loop ends with ctx
+		_ = await.Beat(ctx, wait) // the loop ends with ctx
 	}
 }

@@ -63,6 +63,9 @@ func (b *Book) List() []schema.Contact {
 // Add remembers a person. It never points a name at someone else, nor gives a known person another name.
 func (b *Book) Add(_ context.Context, req schema.ContactRequest) (schema.Contact, error) {
 	card, err := input.ParseCard(req.Card)
+	if person, notID := identity.ParsePersonID(strings.TrimSpace(req.Card)); notID == nil { // as the list of members gives it; each grant looks up their devices
+		card, err = identity.Card{Person: person}, nil
+	}
 	if err != nil {
 		return schema.Contact{}, err
 	}

@@ -49,12 +49,15 @@ const (
 	StoreDir     = "store"
 	FollowingDir = StoreDir + "/following"
 	SearchDir    = StoreDir + "/search"
+	ReleasesDir  = "releases"
 	lockFile     = "lock"
 )
 
 // Home is an open home.
 type Home struct {
-	dir string
+	// format is that of the settings as they were read.
+	format int
+	dir    string
 	// Settings is the home's settings.json.
 	Settings *File[Settings]
 	lock     *flock.Flock

@@ -64,10 +64,10 @@ func TestEverythingIsPrivate(t *testing.T) {
 
 func TestFutureFormatIsRefused(t *testing.T) {
 	dir, _ := create(t)
-	if err := os.WriteFile(filepath.Join(dir, SettingsFile), []byte(`{"format": 3, "peers": 7}`), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, SettingsFile), []byte(`{"format": 5, "peers": 7}`), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "format 3") {
+	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "format 5") {
 		t.Fatalf("Open: %v", err)
 	}
 }

@@ -52,6 +52,8 @@ var layout = []place{
 	{CardFile, apart, replaceable},
 	{publicFile, apart, replaceable},
 	{lockFile, apart, replaceable},
+	{unsealingFile, apart, replaceable},
+	{"." + unsealingFile + ".*", remade, replaceable},
 	{".*.json.*", remade, replaceable}, // what a crash left of a write
 	{"." + DeviceFile + ".*", remade, replaceable},
 	{censusFile, whole, replaceable},
@@ -63,6 +65,7 @@ var layout = []place{
 	{OutboxDir, whole, onlyCopy},
 	{UnsavedDir, tree, onlyCopy},
 	{FollowingDir, tree, replaceable},
+	{ReleasesDir, apart, replaceable},
 	{SearchDir, remade, replaceable},
 	{StoreDir, whole, replaceable},
 }

@@ -70,6 +70,9 @@ func (h *Home) seal(s secrets, passphrase Passphrase) error {
 	if err := h.convert(s.key, atrest.Sealed); err != nil {
 		return err
 	}
+	if err := h.dropPlainSums(); err != nil { // A removal was called off.
+		return err
+	}
 	s.allSealed = true
 	return h.writeSecrets(s, passphrase, osfile.Durable)
 }
@@ -78,7 +81,17 @@ func (h *Home) unseal(s secrets) error {
 	if err := h.checkKeyCanGo(s.key, true); err != nil {
 		return err
 	}
+	sums, listed, err := h.readPlainSums(s.key)
+	if listed { // The peer may have written more since the list was made.
+		err = h.listPlainSums(s.key, sums)
+	}
+	if err != nil {
+		return err
+	}
 	if err := h.convert(s.key, atrest.Plain); err != nil {
+		return err
+	}
+	if err := h.dropPlainSums(); err != nil {
 		return err
 	}
 	if err := h.rewriteSettings(s.key, nil); err != nil {
@@ -130,8 +143,12 @@ func convertTree(files atrest.Tree, w worth, to atrest.State) (err error) {
 // checkKeyCanGo refuses if an only copy is sealed and damaged, since without the key neither a repair nor a backup of it could be read.
 // begun says that some files may be plain already. A log needs no check: it keeps all but its damaged entries, and tells of those itself.
 func (h *Home) checkKeyCanGo(key *atrest.Key, begun bool) error {
+	sums, listed, err := h.readPlainSums(key)
+	if err != nil {
+		return err
+	}
 	var damaged []string
-	err := h.walk(".", func(path string, p place) (err error) {
+	err = h.walk(".", func(path string, p place) (err error) {
 		switch {
 		case p.worth != onlyCopy:
 		case p.form == tree:
@@ -139,9 +156,12 @@ func (h *Home) checkKeyCanGo(key *atrest.Key, begun bool) error {
 			_, paths, err = atrest.Tree{Dir: path, Key: key}.Check()
 			damaged = append(damaged, paths...)
 		case p.form == whole:
-			if err = key.Check(path); errors.Is(err, fs.ErrNotExist) || begun && errors.Is(err, atrest.ErrPlain) {
+			if err = key.Check(path); errors.Is(err, fs.ErrNotExist) || begun && !listed && errors.Is(err, atrest.ErrPlain) {
 				return nil
 			} else if errors.Is(err, atrest.ErrNotSealed) {
+				if plain, err := sums.has(path); err != nil || begun && plain {
+					return err
+				}
 				damaged, err = append(damaged, path), nil
 			}
 		}
@@ -176,6 +196,11 @@ func (h *Home) SetPassphrase(old, passphrase Passphrase) error {
 	if passphrase == "" && h.sealed {
 		if err := h.checkKeyCanGo(s.key, !s.allSealed); err != nil {
 			return err
+		}
+		if s.allSealed {
+			if err := h.listPlainSums(s.key, ""); err != nil {
+				return err
+			}
 		}
 	}
 	if err := h.writeSecrets(s, passphrase, osfile.Durable); err != nil {

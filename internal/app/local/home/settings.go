@@ -13,11 +13,11 @@ import (
 	"harborline/schema"
 )
 
-// The versions of a home's layout that this program reads and writes.
+// The versions of a home's layout that this program writes. It reads the earlier ones too, in which an even number also means sealed.
+// Raise both by two in a release that stores anything which the one before cannot read.
 const (
-	plainFormat = 1
-	// sealedFormat keeps a program that cannot open sealed files from taking them for damaged.
-	sealedFormat = 2
+	plainFormat  = 3
+	sealedFormat = 4
 )
 
 // Settings is the content of settings.json.
@@ -45,6 +45,8 @@ type Settings struct {
 	Advertise     string `json:"advertise,omitempty"`
 	Metrics       string `json:"metrics,omitempty"`
 	Gateway       string `json:"gateway,omitempty"`
+	// GatewayForAll has the gateway fetch the public documents that this peer does not host.
+	GatewayForAll bool   `json:"gateway_for_all,omitempty"`
 	Bridge        Bridge `json:"bridge,omitzero"`
 	// HTTPProxy is a device's way to bridges, or "off". Empty means the environment's.
 	HTTPProxy string `json:"http_proxy,omitempty"`
@@ -58,11 +60,26 @@ type Settings struct {
 	KnownDevices []identity.DeviceID `json:"known_devices,omitempty"`
 	// Hosted are the spaces that a community peer has taken on. It outlasts the store.
 	Hosted []authority.SpaceID `json:"hosted,omitempty"`
+	// Dropped are the IDs of the spaces and public pages that a community peer's operator has dropped.
+	Dropped []string `json:"dropped,omitempty"`
 	// Restored is set once a community peer has found its store lost or put back. Hosted may then lack spaces, until its operator says otherwise.
 	Restored bool `json:"restored,omitempty"`
+	// Rules is the latest rule set of the releases that have run here. An earlier one could not read all the records.
+	Rules uint64 `json:"rules,omitempty"`
 	// Write is the file's number for the tally. It is set only on the disk.
 	Write uint64 `json:"write,omitempty"`
 	schema.Settings
+}
+
+// DroppedIDs returns the set of Dropped.
+func (s Settings) DroppedIDs() map[[32]byte]bool {
+	ids := map[[32]byte]bool{}
+	for _, text := range s.Dropped {
+		if id, err := authority.ParseSpaceID(text); err == nil { // What is no ID is nothing's.
+			ids[id] = true
+		}
+	}
+	return ids
 }
 
 // Peer is a remembered community peer. A zero Key accepts whoever answers.
@@ -108,6 +125,7 @@ type sealedSettings struct {
 	Community bool   `json:"community,omitempty"`
 	Listen    string `json:"listen,omitempty"`
 	Advertise string `json:"advertise,omitempty"`
+	Rules     uint64 `json:"rules,omitempty"`
 	Sealed    []byte `json:"sealed"`
 }
 
@@ -115,7 +133,17 @@ func encodeSettings(s Settings, key *atrest.Key) []byte {
 	if key == nil {
 		return encode(plainSettings{plainFormat, s.checksum(), s})
 	}
-	return encode(sealedSettings{sealedFormat, s.Community, s.Listen, s.Advertise, key.Seal(encode(s))})
+	return encode(sealedSettings{sealedFormat, s.Community, s.Listen, s.Advertise, s.Rules, key.Seal(encode(s))})
+}
+
+// MarkRelease comes before this release stores anything in an unlocked home. An earlier one then refuses the home, and leaves it untouched.
+func (h *Home) MarkRelease() error {
+	s := h.Settings.Get()
+	if h.format >= plainFormat && s.Rules == authority.LatestRules {
+		return nil
+	}
+	s.Rules = authority.LatestRules
+	return h.Settings.Set(s)
 }
 
 // loadSettings reads as much of the settings as key opens.
@@ -126,15 +154,21 @@ func (h *Home) loadSettings(key *atrest.Key) error {
 		return err
 	}
 	// The version is read alone, since a later format may give other fields other types.
-	var version struct{ Format int }
+	var version struct {
+		Format int
+		Rules  uint64
+	}
 	if err := json.Unmarshal(text, &version); err != nil {
 		return damaged(path, err)
 	}
-	if version.Format != plainFormat && version.Format != sealedFormat {
-		return schema.Errorf(schema.CodeInvalid, "the home %s has format %d, and this program knows only formats up to %d", h.dir, version.Format, sealedFormat).
+	if version.Format < 1 {
+		return damaged(path, errors.New("it names no format"))
+	} else if version.Format > sealedFormat || version.Rules > authority.LatestRules {
+		return schema.Errorf(schema.CodeUpgrade, "a later release has run in the home %s: it has format %d and rule set %d, and this program knows them only up to %d and %d",
+			h.dir, version.Format, version.Rules, sealedFormat, authority.LatestRules).
 			WithHint("upgrade harborline; nothing in the home was changed")
 	}
-	h.sealed = version.Format == sealedFormat
+	h.sealed, h.format = version.Format%2 == 0, version.Format
 	if !h.sealed { // People edit this file, so it has no checksum as a whole. But a damaged name must not pass for a setting that is off.
 		strict := json.NewDecoder(bytes.NewReader(text))
 		strict.DisallowUnknownFields()

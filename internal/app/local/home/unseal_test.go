@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"harborline/internal/base/atrest"
 	"harborline/internal/base/osfile"
 	"harborline/schema"
 )
@@ -81,4 +82,25 @@ func TestDamageToWhatCanBeFetchedAgainDoesNotKeepAPassphrase(t *testing.T) {
 			t.Error("it is still sealed")
 		}
 	}
+}
+
+func TestAFileWhoseStartIsDamagedWhileAPassphraseIsRemovedDoesNotPassForPlain(t *testing.T) {
+	h := sealedHome(t)
+	must(t, h.SetPassphrase(words, ""))
+	refused := func() {
+		t.Helper()
+		for _, pattern := range []string{"contacts.json", OutboxDir + "/*"} {
+			path, mend := flip(t, h.Path(pattern), 0)
+			_, err := open(t, h.Dir()).Unlock("")
+			wantNamed(t, err, path)
+			mend()
+		}
+	}
+	refused()
+
+	// A crash has stopped the rewriting, with one file done and a part of the next.
+	must(t, h.Key().Convert(h.Path(NetworkDir, "file"), atrest.Plain))
+	must(t, os.WriteFile(h.Path(NetworkDir, ".next.1"), []byte("half"), 0o600))
+	refused()
+	checkWhole(t, unlock(t, h.Dir(), ""))
 }

@@ -106,6 +106,6 @@ func (l *Lifetime) StopTasks() {
 // Begin starts a lifetime, which has the values of ctx but does not end with it.
 func Begin(ctx context.Context, log *slog.Logger) *Lifetime {
 	l := &Lifetime{Log: log, Started: time.Now()}
-	l.Ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
+	l.Ctx, l.stop = context.WithCancel(await.WithBeat(context.WithoutCancel(ctx)))
 	return l
 }

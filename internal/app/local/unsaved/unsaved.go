@@ -58,7 +58,7 @@ func (w Work) Discard(name string) error {
 func (w Work) check(name string) error {
 	names, err := w.files.Names()
 	if err == nil && !slices.Contains(names, name) {
-		return schema.Errorf(schema.CodeNotFound, "no unsaved work is called %q", input.Clip(name)).WithHint("`harborline unsaved` lists it")
+		return schema.Errorf(schema.CodeNotFound, "no unsaved work is called %q", input.Clip(name)).WithHint("`harborline inbox unsaved` lists it")
 	}
 	return err
 }
@@ -73,7 +73,7 @@ func (w Work) Damaged() error {
 func (w Work) Problems() (problems []string) {
 	names, err := w.files.Names()
 	if len(names) > 0 {
-		problems = append(problems, fmt.Sprintf("work that was unsent when you lost access is kept in %s: `harborline unsaved -o DIR` copies it out", w.files.Dir))
+		problems = append(problems, fmt.Sprintf("work that was unsent when you lost access is kept in %s: `harborline inbox unsaved -o DIR` copies it out", w.files.Dir))
 	}
 	nameless, failure := w.files.Nameless()
 	if err = cmp.Or(err, failure); err != nil {

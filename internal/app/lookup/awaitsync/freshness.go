@@ -27,12 +27,20 @@ var Reasons = map[freshness.State]string{
 	freshness.Trailing:        "newer writes are still arriving",
 }
 
+// Reason says why a copy is not current.
+func Reason(report freshness.Report) string {
+	if report.DateAlleged {
+		return "a colleague's clock says that your last day has passed, so nothing is sent to you until it is set right or another colleague is online"
+	}
+	return Reasons[report.State]
+}
+
 // RecordsOnly stands for a space's records, where a scope is expected.
 var RecordsOnly authority.ScopeID
 
 // DescribeFreshness puts a report in the API's words.
 func (a *Waiter) DescribeFreshness(space authority.SpaceID, report freshness.Report) schema.Freshness {
-	return schema.Freshness{Current: report.State.UpToDate(), AsOf: a.LastSync(space, report), Reason: Reasons[report.State]}
+	return schema.Freshness{Current: report.State.UpToDate(), AsOf: a.LastSync(space, report), Reason: Reason(report)}
 }
 
 // AwaitReport waits until a scope's report, or the records', is good enough, or until a time.

@@ -54,7 +54,7 @@ func (a *Waiter) qualify(refusal error, s Search) error {
 	for _, space := range a.searched(s) {
 		if report := a.Node.RecordFreshness(space); !report.State.UpToDate() && a.isMembersDevice(space) {
 			old := *apitypes.Error(refusal)
-			old.Message += "; that may be out of date, since " + Reasons[report.State]
+			old.Message += "; that may be out of date, since " + Reason(report)
 			if last := a.LastSync(space, report); !last.IsZero() {
 				old.Message += " (last in sync on " + last.Local().Format("2006-01-02 at 15:04 MST") + ")"
 			}

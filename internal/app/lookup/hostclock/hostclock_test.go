@@ -35,3 +35,24 @@ func TestOneOfSeveralHostsCannotCallAClockWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestAComparisonIsCarriedOnByTheBootClock(t *testing.T) {
+	const hour = time.Hour
+	at := time.Now().Round(0)
+	last := Comparison{At: at, Booted: at.Add(-hour), Boot: "first"}
+	for name, c := range map[string]struct {
+		now  reading
+		lead time.Duration
+		sure bool
+	}{
+		"an hour has passed":      {reading{at.Add(hour), "first", 2 * hour}, 0, true},
+		"the clock was set back":  {reading{at.Add(-hour), "first", 2 * hour}, 2 * hour, true},
+		"the clock jumped ahead":  {reading{at.Add(5 * hour), "first", 2 * hour}, -4 * hour, false},
+		"after a reboot":          {reading{at.Add(hour), "second", time.Minute}, 0, false},
+		"a reboot reset the time": {reading{at.Add(-100 * hour), "second", time.Minute}, 100 * hour, false},
+	} {
+		if lead, sure := last.leadAt(c.now); lead != c.lead || sure != c.sure {
+			t.Errorf("%s: the lead is %v, and sure is %t", name, lead, sure)
+		}
+	}
+}

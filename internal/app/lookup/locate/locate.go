@@ -78,15 +78,15 @@ func (f *Finder) FindCurrent(doc schema.Doc) (at Document, err error) {
 	if doc.Path == "" {
 		return at, ErrNoPath()
 	}
-	state := f.Node.Freshness(at.Scope.Space, at.Scope.ID).State // First, since what arrives may make the copy current.
+	report := f.Node.Freshness(at.Scope.Space, at.Scope.ID) // First, since what arrives may make the copy current.
 	entry, err := f.Unlocked(at.Scope, func() (vault.Entry, error) {
 		entry, err := f.Vault.LookupAny(at.Scope, doc.Path)
 		entry.Locked = false // Its history can be read all the same.
 		return entry, err
 	})
 	if at.Resource = entry.Resource; errors.Is(err, vault.ErrNotFound) {
-		if !state.UpToDate() && state != freshness.Offline { // An offline device says as of when it answers.
-			err = f.notCurrent(at.Scope, state)
+		if !report.State.UpToDate() && report.State != freshness.Offline { // An offline device says as of when it answers.
+			err = f.notCurrent(at.Scope, report)
 		}
 		err = cmp.Or(f.CheckNamed(at.Scope), err)
 	}
@@ -96,15 +96,15 @@ func (f *Finder) FindCurrent(doc schema.Doc) (at Document, err error) {
 // unlessMissed refuses a question about something that is named by its ID and is not here, if this peer's copy is
 // not current. An ID comes from a peer that has the thing, so "no such document" would be taken to mean that it is lost.
 func (f *Finder) unlessMissed(in vault.Scope, here func() bool) error {
-	state := f.Node.Freshness(in.Space, in.ID).State // First, since what arrives may make the copy current.
-	if state.UpToDate() || here() {
+	report := f.Node.Freshness(in.Space, in.ID) // First, since what arrives may make the copy current.
+	if report.State.UpToDate() || here() {
 		return nil
 	}
-	return f.notCurrent(in, state)
+	return f.notCurrent(in, report)
 }
 
-func (f *Finder) notCurrent(in vault.Scope, state freshness.State) error {
-	return schema.Errorf(schema.CodeUnavailable, "this peer does not have that yet, and its copy of %s is not current: %s", f.Catalog.ScopePath(in), awaitsync.Reasons[state]).
+func (f *Finder) notCurrent(in vault.Scope, report freshness.Report) error {
+	return schema.Errorf(schema.CodeUnavailable, "this peer does not have that yet, and its copy of %s is not current: %s", f.Catalog.ScopePath(in), awaitsync.Reason(report)).
 		WithHint("try again when `harborline status` shows the space in sync")
 }
 

@@ -72,6 +72,9 @@ func (r *Resolver) LookUpScope(text string) (_ vault.Scope, missed *awaitsync.Se
 	part, rest, _ := strings.Cut(text, "/")
 	scope, err := r.First(part)
 	space := scope.Space
+	if err == nil && r.Node.Parked(space) {
+		return vault.Scope{}, nil, apitypes.Error(replicate.ErrParked)
+	}
 	for child := range strings.SplitSeq(rest, "/") {
 		if err == nil && child != "" {
 			part = child
@@ -170,6 +173,7 @@ func (r *Resolver) resolveChild(parent vault.Scope, text string) (vault.Scope, e
 // member gave themselves never passes for a contact's, or for another member's.
 func (r *Resolver) In(space authority.SpaceID) schema.Names {
 	names := r.Catalog.ScopePaths(space)
+	maps.Copy(names, r.Catalog.TeamNames(space))
 	members := r.Catalog.MembersOf(space)
 	claimed := map[identity.PersonID]string{}
 	known := map[identity.PersonID]string{}

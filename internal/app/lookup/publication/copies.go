@@ -154,17 +154,18 @@ type Standing struct {
 	Due bool
 }
 
-// Standings judges each link in a space whose copy is up. The latest publication decides for them all.
-func (r Register) Standings(space authority.SpaceID) []Standing { return r.judge(r.linksIn(space)) }
+// Standings judges each link in a space whose copy is up.
+func (r Register) Standings(space authority.SpaceID) []Standing { return r.Judge(r.linksIn(space)) }
 
 // StillDue judges again the links between a copy and its original.
 func (r Register) StillDue(s Standing) bool {
-	return slices.ContainsFunc(r.judge(r.linksOf(s.Link.Original)), func(now Standing) bool {
+	return slices.ContainsFunc(r.Judge(r.linksOf(s.Link.Original)), func(now Standing) bool {
 		return now.Due && now.Link.Terms == s.Link.Terms && now.Trail.Last() == s.Trail.Last()
 	})
 }
 
-func (r Register) judge(links []Link) (standings []Standing) {
+// Judge does so for some links. The latest publication of a copy decides for all of its links.
+func (r Register) Judge(links []Link) (standings []Standing) {
 	for _, link := range links {
 		for _, claim := range r.claims([]Link{link}) {
 			c, ok := r.copyBy(claim)

@@ -15,9 +15,9 @@ import (
 // downTopic, with a public document's ID, holds the serial of a withdrawal.
 const downTopic = "down/"
 
-// TellWithdrawals does that for the links of a space that this device administers.
-func (r Register) TellWithdrawals(space authority.SpaceID) (failed error) {
-	for _, link := range r.linksIn(space) {
+// TellWithdrawals does that for some links of a space that this device administers.
+func (r Register) TellWithdrawals(links []Link) (failed error) {
+	for _, link := range links {
 		if public, err := r.Current(link.Public); err == nil && public.Deleted && public.Serial > link.Serial && !r.saidToBeDown(link) {
 			_, err := r.Vault.SetNote(link.Original.Scope, downTopic+link.Public.String(), binary.BigEndian.AppendUint64(nil, uint64(public.Serial)))
 			failed = errors.Join(failed, err)

@@ -47,6 +47,8 @@ type Link struct {
 	Seen    []item.ID `cbor:"5,keyasint,omitempty"`
 	// At is when, in Unix nanoseconds by the clock of the original's hosts.
 	At int64 `cbor:"6,keyasint"`
+	// Unsure is set if only its author's clock speaks for that.
+	Unsure bool `cbor:"9,keyasint,omitzero"`
 	// Copy is the new document, or zero for a publication. Made are the versions that a move or a publication wrote.
 	Copy item.ResourceID `cbor:"7,keyasint,omitzero"`
 	Made []item.ID       `cbor:"8,keyasint,omitempty"`

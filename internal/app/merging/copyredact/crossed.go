@@ -15,6 +15,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
 
@@ -110,7 +111,7 @@ func (w *Watcher) takesOut(ctx context.Context, t text, doc vault.Doc, r replica
 func (w *Watcher) Problems(space authority.SpaceID) (lines []string) {
 	_ = w.refresh() // They are named once they can be read.
 	for key, e := range w.index.withOutcome() {
-		if e.row == nil && (e.link.Kind == copylink.Moved || e.link.In.Space != space && !e.link.Afar) {
+		if e.row == nil && e.link.In.Space != space && !e.link.Afar {
 			continue
 		}
 		outcome, concerned := w.concerns(e)
@@ -153,11 +154,16 @@ func (w *Watcher) describe(t text, outcome copylink.Outcome) string {
 	if t.By == w.Settler.Device {
 		who = "you"
 	}
-	if t.kind() != copylink.Published {
+	if t.kind() == copylink.Moved {
+		return w.describeLostMove(t, day)
+	} else if t.kind() != copylink.Published {
 		there := v.Trail(t.copied())
 		if t.row != nil {
 			return fmt.Sprintf("the copy of %s that you made on %s %s; compare the two, and erase the copy if need be", story, day, news)
 		} else if there.Current.Path == "" { // It has been erased, or has moved out of sight.
+			return ""
+		}
+		if v.ErasedAlong(trail, t.Version) && v.FirstErased(t.copied()) { // The erased text has gone from both, as after a redaction.
 			return ""
 		}
 		name := input.Clip(w.Catalog.ScopePath(there.Last().Scope) + ":" + there.Current.Path)
@@ -171,4 +177,16 @@ func (w *Watcher) describe(t text, outcome copylink.Outcome) string {
 		return fmt.Sprintf("%s is no longer public: as %s published it on %s, it had what a colleague has taken out, or a removed writer's late edit, and that arrived only afterwards; look at it, and publish it again", story, who, day)
 	}
 	return ""
+}
+
+func (w *Watcher) describeLostMove(t text, day string) string {
+	end, err := w.Catalog.Vault.Stat(t.Original.Scope, t.Original.Resource, item.ID{})
+	if err != nil || t.By != w.Settler.Device {
+		return ""
+	}
+	place := "where you cannot read it"
+	if there, found := w.Catalog.Vault.Successor(end); found {
+		place = fmt.Sprintf("to %q", input.Clip(w.Catalog.ScopePath(there.Scope)+":"+there.Path))
+	}
+	return fmt.Sprintf("your move of %q on %s was called off, since a colleague had moved it %s; your changes have followed it, or wait for review", input.Clip(end.Path), day, place)
 }

@@ -81,23 +81,30 @@ func (s Sent) with(news copylink.Outcome) Sent {
 func (s Sent) linkTo(copied vault.Doc) copylink.Link {
 	return copylink.Link{
 		Kind: s.kind(), Original: s.Original.Resource, Afar: copied.Scope.Space != s.Original.Scope.Space,
-		Version: s.Version, Seen: s.Seen, At: s.At.UnixNano(), Copy: copied.Resource, Made: s.Editions,
+		Version: s.Version, Seen: s.Seen, At: s.At.UnixNano(), Unsure: s.Unsure, Copy: copied.Resource, Made: s.Editions,
 	}
 }
 
 // Sending describes a version that goes now.
 func (w *Watcher) Sending(version vault.Entry, seen []item.ID) Sent {
-	at, lead := w.Now(version.Scope.Space)
-	return Sent{Taken: resolve.Taken{Original: vault.Doc{Scope: version.Scope, Resource: version.Resource}, Version: version.Version, Seen: seen, At: at}, Lead: lead}
+	now := w.Now(version.Scope.Space)
+	return Sent{Taken: resolve.Taken{Original: vault.Doc{Scope: version.Scope, Resource: version.Resource}, Version: version.Version, Seen: seen, At: now.At, Unsure: now.Unsure}, Lead: now.Lead}
 }
 
 // Arrived notes anew some texts that went to another identity, whose copies have been written by now.
 func (w *Watcher) Arrived(texts ...Sent) error {
 	for i, text := range texts {
-		at, lead := w.Now(text.Original.Scope.Space)
-		texts[i].Until = at.Add(-lead)
+		now := w.Now(text.Original.Scope.Space)
+		texts[i].Until = now.At.Add(-now.Lead)
 	}
 	return w.Expect(texts...)
+}
+
+// DragArrived is Arrived for a document's file, which a synced folder of another identity has just sent.
+func (w *Watcher) DragArrived(original item.ResourceID) {
+	rows, _ := w.Table.Lookup(original)
+	open := slices.DeleteFunc(slices.Clone(rows), func(row Sent) bool { return !row.Dragged || row.To != vault.Scope{} || !row.Until.IsZero() })
+	w.Life.LogFailure("noting a dragged file", w.Arrived(open...))
 }
 
 // Expect durably notes some texts before their copies are written, or notes them anew.

@@ -50,7 +50,7 @@ func (w *Watcher) text(key copylink.Key) (text, bool) {
 	if !found || !w.isBorneOut(link, original) {
 		return text{}, false
 	}
-	taken := resolve.Taken{Original: original, Version: link.Version, Seen: link.Seen, At: time.Unix(0, link.At), By: link.By}
+	taken := resolve.Taken{Original: original, Version: link.Version, Seen: link.Seen, At: time.Unix(0, link.At), Unsure: link.Unsure, By: link.By}
 	taken.ByOutsider = w.levelOf(link.By, original.Scope) < authority.Read
 	return text{taken, e, key}, true
 }
@@ -98,8 +98,7 @@ func (w *Watcher) levelOf(device identity.DeviceID, in vault.Scope) (level autho
 }
 
 func (w *Watcher) isOld(t text) bool {
-	now, _ := w.Now(t.Original.Scope.Space)
-	return now.Sub(t.At) > watchFor
+	return w.Now(t.Original.Scope.Space).At.Sub(t.At) > watchFor
 }
 
 func (w *Watcher) mayWrite(in vault.Scope) bool {

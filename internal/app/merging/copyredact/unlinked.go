@@ -32,14 +32,21 @@ func (w *Watcher) search(ctx context.Context, row Sent) (copies []found) {
 	if row.To == (vault.Scope{}) {
 		identities = w.Others()
 	}
+	until := row.Until
+	if until.IsZero() && row.Dragged && row.To == (vault.Scope{}) { // The peer has stopped before it could note that.
+		until = row.sentAt().Add(writtenWithin)
+	}
 	var guesses []found
 	for _, other := range identities {
 		begun := other.begunHere()()
+		if row.Dragged { // A file can take another's place.
+			begun = other.writtenSince(row.sentAt())
+		}
 		for _, doc := range w.withBytesOf(ctx, other, row, begun) {
 			copies = append(copies, found{in: other, Doc: doc})
 		}
 		for _, first := range begun {
-			if !first.Written.Before(row.sentAt()) && !first.Written.After(row.Until) {
+			if !first.Written.Before(row.sentAt()) && !first.Written.After(until) {
 				guesses = append(guesses, found{other, vault.Doc{Scope: first.Scope, Resource: first.Resource}, true})
 			}
 		}
@@ -64,6 +71,27 @@ func (w *Watcher) begunHere() func() []vault.Entry {
 		}
 		return firsts
 	})
+}
+
+// writtenSince returns the versions that this identity's device has written since some time.
+func (w *Watcher) writtenSince(since time.Time) (written []vault.Entry) {
+	reader := &w.Catalog.Node.Reader
+	for _, in := range w.scopes() {
+		for _, doc := range reader.Documents(in.Space, in.ID) {
+			for r := range ancestry.Of(reader, in.Space, doc.Resource).NewestFirst() {
+				if r.Author != w.Settler.Device {
+					continue
+				}
+				version, err := w.Catalog.Vault.Stat(in, doc.Resource, r.ID) // The caller's context shows a failed read.
+				if err != nil || version.Written.Before(since) {
+					break
+				} else if !version.Deleted {
+					written = append(written, version)
+				}
+			}
+		}
+	}
+	return written
 }
 
 // withBytesOf returns the documents of those of some identity's versions that were written after a text was sent, and have its very bytes.

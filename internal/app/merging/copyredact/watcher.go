@@ -16,6 +16,7 @@ import (
 
 	"harborline/internal/app/local/lifetime"
 	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/hostclock"
 	"harborline/internal/app/merging/copylink"
 	"harborline/internal/app/merging/leftovers"
 	"harborline/internal/app/merging/moves"
@@ -33,8 +34,8 @@ type Watcher struct {
 	Settler resolve.Settler
 	Moves   moves.Service
 	Life    *lifetime.Lifetime
-	// Now returns the time by the clock of a space's hosts, and how far that is ahead of this device's.
-	Now func(authority.SpaceID) (time.Time, time.Duration)
+	// Now returns the time by the clock of a space's hosts.
+	Now func(authority.SpaceID) hostclock.Date
 	// TakeDown withdraws a story's public copies.
 	TakeDown func(context.Context, vault.Doc) error
 	// Others returns the watchers of this person's other identities.

@@ -23,10 +23,6 @@ import (
 // topic, with a document's ID, holds a [Kind].
 const topic = "erased-elsewhere/"
 
-// RivalsTopic is followed by the ID of a document that two devices moved. It holds the end of the second move if its device could not
-// reach the first one's copy. The first device answers once it has joined the two.
-const RivalsTopic = "rival-moves/"
-
 // Kind says which end of a move stays.
 type Kind byte
 
@@ -42,7 +38,7 @@ const (
 
 // IsTopic reports whether a note is about a leftover, or may lead to one.
 func IsTopic(about string) bool {
-	return slices.ContainsFunc([]string{topic, resolve.UnmovedTopic, RivalsTopic}, func(prefix string) bool { return strings.HasPrefix(about, prefix) })
+	return strings.HasPrefix(about, topic) || strings.HasPrefix(about, resolve.UnmovedTopic)
 }
 
 // Subject returns the document that a note calls a leftover, or says was erased unmoved.
@@ -108,7 +104,7 @@ func (f Finder) Departures() (into map[item.ResourceID][]vault.Entry, failed err
 	return into, failed
 }
 
-// NoteHistories notes what a space's erased documents have left where they were moved from. It is a [trails.Job].
+// NoteHistories notes what a space's erased documents have left where they were moved from.
 func (f Finder) NoteHistories(_ context.Context, space authority.SpaceID) ([]vault.Trail, error) {
 	var touched []item.ResourceID
 	v, eraser, gone := f.Catalog.Vault, &f.Catalog.Node.Eraser, map[item.ResourceID]bool{}

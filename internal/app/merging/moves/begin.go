@@ -7,5 +7,5 @@ func (s Service) Begin(ctx context.Context, begun ...Move) error {
 	for _, m := range begun {
 		s.Add(m)
 	}
-	return s.store(ctx)
+	return s.store(context.WithoutCancel(ctx)) // A peer that is stopping would leave the document in both places.
 }

@@ -42,16 +42,20 @@ func (s Service) crossedErasure(m Move) bool {
 	})
 }
 
-// giveUp is for an open move that has crossed an erasure. Its original gets no end, so nothing will follow. A copy that stays gets the cuts now.
+// giveUp is for an open move that has crossed an erasure. Its original gets no end, so nothing will follow. An edited copy gets the redactions now,
+// and waits for review if the original is still listed.
 func (s Service) giveUp(ctx context.Context, m Move) error {
 	if err := s.dropCopies(ctx, m); err != nil {
 		return err
 	}
 	missed, err := s.Settler.Missed(ctx, resolve.Taken{Original: m.From, Version: m.Seen[0], Seen: m.Seen, At: time.Now(), By: s.Settler.Device})
-	if err != nil || !missed.Any() {
+	if err == nil && missed.Any() {
+		err = s.Settler.CutCopy(ctx, missed, m.To)
+	}
+	if err != nil {
 		return err
 	}
-	return s.Settler.CutCopy(ctx, missed, m.To)
+	return s.Settler.HoldSecond(ctx, m.From, m.To)
 }
 
 // dropCopies deletes a move's copy, and what later moves made of that, as far as nobody has edited them. It does not erase

@@ -69,9 +69,15 @@ func (s Service) IsOvertaken(m Move) (bool, error) {
 }
 
 // CallOff deletes the copy of such a move unless someone has edited it, and asks its admins to erase it.
+// If the move has ended its original, the text that the eraser left there takes the copy's place.
 func (s Service) CallOff(ctx context.Context, m Move) error {
-	if err := s.keepMovedEdit(ctx, m); err != nil && !isFinal(err) {
+	end, ended := s.Settler.EndsOf(m.From)[m.To.Resource]
+	if !ended {
+		return s.giveUp(ctx, m)
+	} else if err := s.keepMovedEdit(ctx, m); err != nil && !isFinal(err) {
+		return err
+	} else if err := s.dropCopies(ctx, m); err != nil || s.Settler.Vault.Trail(m.To).Fate != vault.FateDeleted {
 		return err
 	}
-	return s.dropCopies(ctx, m)
+	return s.Settler.ReturnToErasersText(ctx, end)
 }

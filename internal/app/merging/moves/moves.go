@@ -273,16 +273,18 @@ func (s Service) end(ctx context.Context, m Move) error {
 	}
 	ends := s.Settler.EndsOf(from)
 	ended, repeated := ends[m.To.Resource]
-	if delete(ends, m.To.Resource); !repeated {
+	if !repeated {
 		s.Life.LogFailure("noting a move", leftovers.NoteMover(v, from.Scope))
-		if ended, err = v.Supersede(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource); err != nil {
+		write := v.Supersede
+		if len(ends) > 0 {
+			write = v.SupersedeSecond
+		}
+		if ended, err = write(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource); err != nil {
 			return err
 		}
 	}
-	for _, rival := range ends {
-		if err := s.meetRival(ctx, ended, rival); err != nil {
-			return err
-		}
+	if err := s.MeetRivals(ctx, m); err != nil {
+		return err
 	}
 	if s.Settler.Node.Eraser.WasErased(m.To.Scope.Space, m.To.Scope.ID, m.To.Resource) {
 		s.Life.LogFailure("noting an erased document's history", leftovers.Note(v, from, leftovers.History))

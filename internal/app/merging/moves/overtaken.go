@@ -12,14 +12,14 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// DropOvertaken is for the moves that had ended when an erasure or a rival move came which had not seen them.
+// DropOvertaken is for the moves that had ended when an erasure came which had not seen them.
 // Their copies fare as those of open moves do, and so does a moved text that this device has restored.
 func (s Service) DropOvertaken(ctx context.Context, c *catalog.Catalog, space authority.SpaceID) (failed error) {
 	node, v, erased := s.Settler.Node, s.Settler.Vault, map[item.ResourceID]bool{}
 	for _, id := range c.ReadableScopes(space) {
 		in := vault.Scope{Space: space, ID: id}
-		restored, rivals := leftovers.RestoredUnseen(v, in, s.Settler.Device), v.Topics(in, leftovers.RivalsTopic)
-		if len(restored)+len(rivals) == 0 && !node.Eraser.Any(space, id) {
+		restored := leftovers.RestoredUnseen(v, in, s.Settler.Device)
+		if len(restored) == 0 && !node.Eraser.Any(space, id) {
 			continue
 		} else if node.Freshness(space, id).State.InProgress() {
 			return trails.ErrTooEarly
@@ -31,9 +31,6 @@ func (s Service) DropOvertaken(ctx context.Context, c *catalog.Catalog, space au
 			if _, done := s.Open.searched.Load(resource); !done {
 				erased[resource] = true
 			}
-		}
-		for _, about := range rivals {
-			failed = errors.Join(failed, s.joinForRival(ctx, in, about))
 		}
 		for _, resource := range restored {
 			noted, err := leftovers.Is(v, vault.Doc{Scope: in, Resource: resource}, leftovers.History, leftovers.Text)

@@ -1,80 +1,75 @@
 package moves
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"slices"
 
 	"harborline/internal/app/merging/leftovers"
-	"harborline/internal/app/merging/trails"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
-// Two moves of one document that were made apart are rivals. Their copies are joined once: by the
-// device that ends its move second or, if the first one's copy is out of its reach, by the first. Later cuts are for the watcher of package settle.
+// Two moves of one document that were made apart are rivals, and only one stands. The other's mover sees that as it ends its move.
+// If both ended unaware, the link of the one that has lost lets any device that writes its copy take that off.
 
-// meetRival is the second device's part.
-func (s Service) meetRival(ctx context.Context, second, first vault.Entry) error {
-	if err := s.join(ctx, second, first); err != nil || s.Settler.Reaches(first) || second.Scope.ID == second.Scope.Space.Public() {
+// HasLost reports whether a move has ended its original, and another stands in its place.
+func (s Service) HasLost(original vault.Doc, copied item.ResourceID) bool {
+	_, ended := s.Settler.EndsOf(original)[copied]
+	now, err := s.Settler.Vault.Stat(original.Scope, original.Resource, item.ID{})
+	return ended && err == nil && now.Action == document.MovedAway && now.Successor != copied
+}
+
+// MeetRivals does what follows for a move's copy from the other moves of its original. It can be repeated.
+func (s Service) MeetRivals(ctx context.Context, m Move) error {
+	ends := s.Settler.EndsOf(m.From)
+	own, ended := ends[m.To.Resource]
+	if !ended || len(ends) < 2 {
+		return nil
+	}
+	stands, err := s.Settler.Vault.Stat(m.From.Scope, m.From.Resource, item.ID{})
+	if err != nil || stands.Action != document.MovedAway {
 		return err
 	}
-	_, err := s.Settler.Vault.SetNote(second.Scope, leftovers.RivalsTopic+second.Resource.String(), second.Version[:])
-	return err
-}
-
-// joinForRival is the first one's, given the topic of the note that asks for it.
-func (s Service) joinForRival(ctx context.Context, in vault.Scope, about string) error {
-	v, self := s.Settler.Vault, s.Settler.Device
-	resource, _ := item.ParseResourceID(about[len(leftovers.RivalsTopic):]) // zero has no ends
-	notes, err := v.Notes(in, about)
-	var first vault.Entry
-	for _, end := range s.Settler.EndsOf(vault.Doc{Scope: in, Resource: resource}) {
-		if to, _ := v.MovedTo(end); vault.MayHaveBegun(self, s.Settler.Node.Reader.History(to.Scope.Space, to.Resource)) {
-			first = end
-		}
-	}
-	var answered []byte
-	if i := slices.IndexFunc(notes, func(n vault.Note) bool { return n.Author == self }); i >= 0 {
-		answered = notes[i].Value
-	}
-	for _, n := range notes {
-		if first.Action != document.MovedAway || len(n.Value) != len(item.ID{}) || bytes.Contains(answered, n.Value) {
+	for _, lost := range ends {
+		if lost.Successor == stands.Successor || lost.Successor != own.Successor && stands.Successor != own.Successor {
 			continue
-		}
-		second, _ := v.Stat(in, resource, item.ID(n.Value)) // zero reaches nothing
-		if s.awaitsNews(v.Trail(vault.Doc{Scope: in, Resource: resource}).Docs) {
-			return trails.ErrTooEarly
-		} else if !s.Settler.Reaches(second) {
-			continue
-		} else if err := s.join(ctx, second, first); err != nil {
-			return err
-		}
-		answered = slices.Concat(answered, n.Value)
-		if _, err := v.SetNote(in, about, answered); err != nil {
+		} else if err := s.passErasure(ctx, lost, stands); err != nil {
 			return err
 		}
 	}
-	return err
+	if stands.Successor == own.Successor {
+		return nil
+	}
+	if err := s.Settler.GiveWay(ctx, own, stands); err != nil {
+		return err
+	}
+	// The copy's history now belongs to the one that stands, whose text may have been erased before.
+	end, err := s.Settler.Vault.Stat(m.To.Scope, m.To.Resource, item.ID{})
+	if vault.Unknown(err) {
+		return err
+	} else if err == nil && end.Action == document.MovedAway {
+		s.Life.LogFailure("noting an erased text", leftovers.NoteText(s.Settler.Vault, end))
+	}
+	return nil
 }
 
-func (s Service) join(ctx context.Context, second, first vault.Entry) error {
-	return errors.Join(s.dropIfRivalErased(ctx, second, first), s.dropIfRivalErased(ctx, first, second), s.Settler.JoinRivals(ctx, second, first))
-}
-
-// dropIfRivalErased is for two moves of one document, given by their ends. It drops one's copy if its text has been erased from the other's.
-func (s Service) dropIfRivalErased(ctx context.Context, end, rival vault.Entry) error {
+// passErasure asks the admins where a document has moved to to erase it, if its text has been erased in the copy of a move that has lost.
+// If all of that copy has been, this one is deleted too, unless someone has edited it.
+func (s Service) passErasure(ctx context.Context, lost, stands vault.Entry) error {
 	v := s.Settler.Vault
-	m, made := s.endedBy(end)
-	theirs, found := v.MovedTo(rival)
+	m, made := s.endedBy(stands)
+	theirs, found := v.MovedTo(lost)
 	if !made || !found || leftovers.MayBe(v, m.To, leftovers.Copy) {
 		return nil
-	} else if t := v.Trail(theirs); t.Fate != vault.FateErased && !slices.ContainsFunc(t.Docs, v.FirstErased) {
+	}
+	switch t := v.Trail(theirs); {
+	case slices.Contains(t.Docs, m.To): // It has given way, and an erasure since then was made knowingly.
 		return nil
-	} else if t.Fate != vault.FateErased && v.TextOf(m.From, end.Version) != v.TextOf(m.From, rival.Version) {
+	case t.Fate == vault.FateErased:
+		return s.dropCopies(ctx, m)
+	case slices.ContainsFunc(t.Docs, v.FirstErased):
 		return s.noteCopies(m)
 	}
-	return s.dropCopies(ctx, m)
+	return nil
 }

@@ -38,7 +38,7 @@ func (j *joiner) takeAs(how manner, joined, base, next *draft, partly bool) (boo
 		return j.takeWhole(joined, base, next)
 	}
 	clean := out.lost == [2]bool{} && !out.undoes
-	if how == accepting {
+	if how != taking {
 		next.heldOut = out.heldOut
 	}
 	if clean || partly {
@@ -88,19 +88,6 @@ func (j *joiner) doubles(result []byte, a, b *draft) (bool, error) {
 		}
 	}
 	return false, nil
-}
-
-// keepOut blanks what a draft has of some cuts, if it is prose. It reports whether none is left.
-func (j *joiner) keepOut(d *draft, cuts merge.Cuts) (bool, error) {
-	if words, _, err := j.wording(d); err != nil || cuts.In(words) == 0 {
-		return err == nil, err
-	}
-	text, err := j.text(d)
-	if err != nil || !merge.IsProse(d.Path) || !merge.Mergeable(text) {
-		return false, unlessUnmergeable(err)
-	}
-	d.setText([]byte(cuts.Blanked(string(text))))
-	return true, nil
 }
 
 // cuts returns what a side has taken out, in versions that the other has not seen, and has not put back.

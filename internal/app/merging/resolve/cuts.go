@@ -11,7 +11,6 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/filetext"
 	"harborline/internal/content/merge"
-	"harborline/internal/content/merge/confined"
 	"harborline/internal/content/vault"
 	"harborline/internal/content/wordindex"
 	"harborline/internal/sync/item"
@@ -173,44 +172,17 @@ func (c claim) beats(other claim) bool {
 }
 
 // clash decides between joined and a version that does not merge with it, and reports whether that one has taken its place.
-// It also returns the winner as it was before any of it was blanked.
-func (j *joiner) clash(joined, base, next *draft) (whole *draft, replaced bool, _ error) {
+func (j *joiner) clash(joined, base, next *draft) (replaced bool, _ error) {
 	ours, errOurs := j.claim(joined, base, next, false)
 	theirs, errTheirs := j.claim(next, base, joined, false)
 	loser := *next
 	if err := cmp.Or(errOurs, errTheirs); err != nil {
-		return nil, false, err
+		return false, err
 	} else if replaced = theirs.beats(ours); replaced {
 		ours, loser = theirs, *joined
 	}
-	whole = new(ours.draft)
-	if joined.adopt(&ours.draft); ours.words == 0 {
-		return whole, replaced, nil
-	}
-	return whole, replaced, j.blank(joined, base, &loser)
-}
-
-// blank is for a clash whose winner has words that the loser took out. It takes them out of the winner too, if that is prose.
-func (j *joiner) blank(winner, base, loser *draft) error {
-	if base.Deleted {
-		return j.blankWithoutBase(winner, loser)
-	} else if winner.clearOf == loser.Version {
-		return nil
-	}
-	texts, err := j.texts(base, loser, winner)
-	if err != nil {
-		return unlessUnmergeable(err)
-	}
-	cuts, err := j.cuts(loser, base, winner)
-	if err != nil {
-		return err
-	}
-	rest, err := confined.Without(j.ctx, winner.Path, texts[0], texts[1], texts[2])
-	if err != nil {
-		return err
-	} else if !bytes.Equal(rest, texts[2]) {
-		winner.setText(rest)
-	}
-	_, err = j.keepOut(winner, cuts)
-	return err
+	ours.Path = joined.Path
+	err := j.holdBack(&ours.draft, base, &loser) // Once it is adopted, it may stand for the loser's versions.
+	joined.adopt(&ours.draft)
+	return replaced, err
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // ErrJoinDue is a document whose versions a writer's device has yet to join.
-var ErrJoinDue = errors.New("it has versions that were made apart, and that a writer's device has yet to join")
+var ErrJoinDue = errors.New("it has versions that were made apart, and that a writer's device has yet to merge")
 
 // JoinDue makes at once the join that a [Watcher] would make soon, if any.
 func (s Settler) JoinDue(ctx context.Context, doc vault.Doc) error {

@@ -40,7 +40,7 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 			stays, putOff = true, ErrUnsure
 		}
 		if stays && !edit.Deleted && s.Vault.Standings(in, resource).Of(version).Admitted() {
-			if err := s.joiner(ctx, in, resource).carryCuts(moved, &draft{Entry: edit}); err != nil {
+			if err := s.joiner(ctx, in, resource).carryCutsIfWaiting(edit); err != nil {
 				return err
 			}
 		}
@@ -56,13 +56,30 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 	return putOff
 }
 
-// carryCuts blanks, where a document is now, what an edit that stays behind has taken out. That shows its readers no new word.
+// carryCutsIfWaiting takes turns with [Settler.declineLeftBehind], or it would blank again what that has just put back.
+func (j *joiner) carryCutsIfWaiting(edit vault.Entry) error {
+	doc := vault.Doc{Scope: j.scope, Resource: j.resource}
+	if err := j.Vault.Reviewing.Lock(j.ctx, doc); err != nil {
+		return err
+	}
+	defer j.Vault.Reviewing.Unlock(doc)
+	moved, err := j.Vault.Stat(j.scope, j.resource, item.ID{})
+	if err != nil || !slices.Contains(moved.LeftBehind, edit.Version) {
+		return err
+	}
+	return j.carryCuts(moved, &draft{Entry: edit})
+}
+
+// carryCuts blanks, where a document is now, what an edit that stays behind has taken out, or asks if its base is gone. That shows its readers no new word.
 func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 	there, found := j.successor(j.ctx, moved)
 	if !found || !j.mayWrite(j.Device, there.Scope) || there.Scope.ID == there.Scope.Space.Public() {
 		return nil
 	}
 	there, err := j.hideName(moved, there, edit)
+	if err == nil && !j.wasWaived(moved, there, edit) {
+		there, err = j.askOnce(moved, there, edit)
+	}
 	if err != nil {
 		return err
 	}
@@ -88,11 +105,11 @@ func (j *joiner) recallCuts(moved vault.Entry, declined item.ID) error {
 		return err
 	}
 	now := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
-	base, err := j.base(now.tips(), declined, 0)
+	base, err := j.baseAfterMove(moved, declined)
 	if err != nil {
 		return err
 	}
-	cuts, err := j.allCuts(edit, base, now)
+	cuts, err := j.cuts(edit, base, now)
 	if err != nil {
 		return err
 	}
@@ -139,11 +156,11 @@ func (j *joiner) cutsOwed(moved, there vault.Entry, edit *draft) (merge.Cuts, *d
 		return nil, nil, nil
 	}
 	current := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
-	base, err := j.base(current.tips(), edit.Version, 0)
+	base, err := j.baseAfterMove(moved, edit.Version)
 	if err != nil {
 		return nil, nil, err
 	}
-	cuts, errCuts := j.allCuts(edit, base, current)
+	cuts, errCuts := j.cuts(edit, base, current)
 	now, _, err := j.wording(current)
 	if err := errors.Join(errCuts, err); err != nil || cuts.In(now) == 0 {
 		return nil, nil, err
@@ -169,8 +186,16 @@ func (j *joiner) wasWaived(moved, there vault.Entry, edit *draft) bool {
 
 // undoesCutOf reports whether a moved document still has what an edit at its old place took out. In doubt it has.
 func (s Settler) undoesCutOf(ctx context.Context, moved, there, edit vault.Entry) bool {
-	owed, _, err := s.joiner(ctx, moved.Scope, moved.Resource).cutsOwed(moved, there, &draft{Entry: edit})
-	return owed != nil || err != nil
+	j, left := s.joiner(ctx, moved.Scope, moved.Resource), &draft{Entry: edit}
+	if owed, _, err := j.cutsOwed(moved, there, left); owed != nil || err != nil {
+		return true
+	}
+	base, err := j.baseAfterMove(moved, edit.Version)
+	if err != nil {
+		return true
+	}
+	owes, err := j.owesQuestion(&draft{Entry: there, standsFor: []item.ID{moved.Version}}, base, left)
+	return owes && !j.wasWaived(moved, there, left) || err != nil
 }
 
 // Widens reports whether someone may read to who may not read from. In doubt someone may.

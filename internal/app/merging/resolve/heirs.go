@@ -87,7 +87,7 @@ func (s Settler) RemoveCopy(ctx context.Context, deletion vault.Entry, moved []i
 		merged, err = j.takeContent(changed, base, edit, false)
 	}
 	if err == nil && !merged {
-		err = j.blank(changed, base, edit)
+		err = j.holdBack(changed, base, edit)
 	}
 	if err == nil {
 		first, err = j.update(first, changed)

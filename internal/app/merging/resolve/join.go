@@ -147,48 +147,18 @@ func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (los
 	} else if out != nil || err != nil {
 		return out.losers(taken, next), err
 	}
-	before, unbased := *joined, j.hasLostBase(done, base, next)
+	before := *joined
 	switch kept, err := j.takeWhole(joined, base, next); {
 	case kept || err != nil:
 		return nil, err
 	case j.overrules(done, []item.ID{next.Version}):
-		if unbased {
-			err = j.askWithoutBase(joined, next)
-		}
-		return []*draft{next}, err
+		return []*draft{next}, j.holdBack(joined, base, next)
 	}
 	joined.adopt(&before)
-	whole, replaced, err := j.clash(joined, base, next)
-	switch {
-	case err != nil:
-		return nil, err
-	case unbased && replaced:
-		return taken, j.askWithoutBase(joined, &before)
-	case unbased:
-		return []*draft{next}, j.askWithoutBase(joined, next)
-	case replaced:
-		return j.losers(taken, []*draft{next}, whole, joined, base)
+	if replaced, err := j.clash(joined, base, next); replaced || err != nil {
+		return taken, err
 	}
-	return j.losers([]*draft{next}, taken, whole, joined, base)
-}
-
-// losers returns the versions that need a conflict copy. The winners do too, if their own words have been blanked.
-func (j *joiner) losers(lost, won []*draft, whole, blanked, base *draft) ([]*draft, error) {
-	if same, err := j.same(whole, blanked); same || err != nil {
-		return lost, err
-	}
-	var texts []string
-	for _, d := range append([]*draft{whole, blanked, base}, lost...) {
-		text, _, err := j.wording(d)
-		if err != nil && !isLost(err) {
-			return nil, err
-		}
-		texts = append(texts, text)
-	}
-	if merge.HidesOwnWords(texts[0], texts[1], texts[2:]...) {
-		return slices.Concat(lost, won), nil
-	}
-	return lost, nil
+	return []*draft{next}, nil
 }
 
 // addDistinct adds to some versions those of more whose content none of them has.
@@ -282,13 +252,6 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 }
 
 func noBase() *draft { return &draft{Entry: vault.Entry{Deleted: true}} }
-
-// take adds next's changes to joined (rules 1 and 2), and reports whether it could add them all.
-// If it cannot, it adds none to the text, or with partly those that conflict with nothing.
-func (j *joiner) take(joined, base, next *draft, partly bool) (bool, error) {
-	joined.takeName(base, next)
-	return j.takeContent(joined, base, next, partly)
-}
 
 // takeName applies rule 1.
 func (d *draft) takeName(base, next *draft) {

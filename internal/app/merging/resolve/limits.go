@@ -11,12 +11,12 @@ const (
 	maxJoinsCrossed = 64
 	// maxStepsKept is for how many edits it is remembered what they took out, and maxWordings how many versions' words one join keeps.
 	maxStepsKept, maxWordings = 1 << 16, 8
+	// maxGuardedKept is for how many versions of asked stories it is remembered what their questions guard.
+	maxGuardedKept = 4096
 	// maxOwnVersions is how many of a side's latest versions are searched for a word, and maxHoldRounds how often a merge is made again to hold words out.
 	maxOwnVersions, maxHoldRounds = 256, 8
 	// maxHeirs is through how many turns of replacing and moving a story is followed.
 	maxHeirs = 4
-	// maxRemnants is how many of the versions that one request erases leave a remnant: the latest.
-	maxRemnants = 64
 	// maxWatched is how many changed documents are remembered one by one. Past it, their scopes are searched.
 	maxWatched = 4096
 
@@ -30,6 +30,8 @@ const (
 	moversPatience = 8 * time.Second
 	// lookEvery is how often waiting documents are looked at.
 	lookEvery = 250 * time.Millisecond
+	// compareAgain is how long an absence waits after a read has failed.
+	compareAgain = 5 * time.Second
 	// retryAfter is how long a document waits after a failure.
 	retryAfter = 30 * time.Second
 )

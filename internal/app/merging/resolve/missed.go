@@ -31,13 +31,13 @@ type Taken struct {
 	// At is by the clock of the original's hosts, and By is the device that took it.
 	At time.Time         `json:"at"`
 	By identity.DeviceID `json:"-"`
+	// Unsure is set if only that device's clock speaks for At.
+	Unsure bool `json:"unsure,omitempty"`
 	// Learned has, for a device whose clock is behind that of At, when it learned of the publication.
 	Learned map[identity.DeviceID]time.Time `json:"-"`
 	// ByOutsider is set if whoever took it may no longer read the original. What becomes of the copy must then not depend on its words,
 	// or they could test guesses with it.
 	ByOutsider bool `json:"-"`
-	// Twin is set for a story that is listed in two places. Every edit then counts, whatever its date.
-	Twin bool `json:"-"`
 }
 
 // Missed is what an original has lost in the edits that crossed a [Taken] text. It can be given to another identity's [Settler].
@@ -64,6 +64,14 @@ type returned struct {
 
 // MissedAll is for a text of which nothing may stay.
 var MissedAll = Missed{whole: true}
+
+// missedBetween returns what one text has lost in becoming another, unless that is another story.
+func missedBetween(before, after string) Missed {
+	if merge.IsAnotherText(before, after) {
+		return Missed{}
+	}
+	return Missed{cuts: merge.CutsOf(before, after, false), sources: []string{before}}
+}
 
 // Any reports whether anything may have been lost.
 func (m Missed) Any() bool { return m.whole || len(m.cuts)+len(m.unbased)+len(m.names) > 0 }
@@ -108,13 +116,8 @@ func (s Settler) Missed(ctx context.Context, t Taken) (Missed, error) {
 	case trail.Fate == vault.FateListed && m.Any():
 		err = j.spareCurrent(&m, trail.Current)
 	}
-	switch {
-	case t.ByOutsider:
+	if t.ByOutsider {
 		return Missed{taken: t, whole: m.Any()}, err
-	case t.Twin && !slices.ContainsFunc(m.sources, func(source string) bool { return !merge.IsAnotherText(source, m.kept) }): // It has become another story.
-		return Missed{}, err
-	case t.Twin:
-		m.whole, m.names = false, nil
 	}
 	return m, err
 }
@@ -196,6 +199,7 @@ func (j *joiner) addMissed(m *Missed) error {
 		case j.Node.Reader.Unapproved(j.scope.Space, r.ID):
 			return ErrUnsure
 		}
+		m.unblanked = m.unblanked || edit.Lead&document.UnsureLead != 0 || m.taken.Unsure // It may be a later edit, so a person decides.
 		if cuts[r.Author] == nil {
 			cuts[r.Author] = merge.Cuts{}
 			if latest[r.Author], _, err = j.wording(edit); err != nil {
@@ -250,8 +254,6 @@ func (j *joiner) crosses(edit *draft, t Taken) bool {
 		t.At = learned.Add(edit.Lead)
 	}
 	switch {
-	case t.Twin:
-		return true
 	case edit.Action == document.Accepted && j.hasDateOfAnEdit(edit):
 		return edit.Time.Add(edit.Lead).Before(t.At)
 	case edit.Action == document.Accepted: // It is carried here from a document that this one was made of. Further along the trail, that is the original.
@@ -388,7 +390,7 @@ func (s Settler) CutCopy(ctx context.Context, m Missed, copied vault.Doc) error 
 	switch done, err := j.blankInPlace(blanked, m.cuts, m.sources...); {
 	case err != nil:
 		return err
-	case (m.whole || !done) && !reviewed && (!m.taken.Twin || m.cuts.ExposureIn(now) != merge.NoName):
+	case (m.whole || !done) && !reviewed:
 		return j.hold(there)
 	}
 	_, err = j.update(there, blanked)

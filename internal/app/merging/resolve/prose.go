@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
@@ -15,6 +16,7 @@ import (
 //  1. Edits merge by place, as [merge.Prose] says.
 //  2. If the result has words that one side took out, it stands, and asks the writers about them (questions.go).
 //  3. That holds only if all who read it now could read those words already (readers.go). Otherwise their passage is held out.
+//  4. If one side took a name out, it also asks about the names that the other brought in. That is a guess, so it holds no passage out.
 
 // manner says what the caller of [joiner.mergeProse] can do with the result.
 type manner uint8
@@ -26,8 +28,10 @@ const (
 	forBase
 	// accepting writes it with its ask, and makes a conflict copy only of the second side.
 	accepting
-	// taking makes that copy too, but the result carries no ask.
+	// taking makes that copy too, but holds out every passage that would ask.
 	taking
+	// repeating is taking, but writes the result with its ask, so a guess holds no passage out.
+	repeating
 )
 
 // proseOutcome is what has become of the two sides of a merge.
@@ -92,11 +96,16 @@ func (j *joiner) mergeProse(joined, base, next *draft, how manner) (*proseOutcom
 		}
 	}
 	asked, stands := joined.asked.with(p.sentences()), how == forBase
-	if len(p.back) > 0 && (how == joining || how == accepting) {
+	if len(p.back) > 0 && (how == joining || how == accepting || how == repeating && len(p.sureWords()) == 0) {
 		known, may, err := j.readersKnow(p.words(anyWord), base, sides)
-		if stands = may; err != nil {
+		guessed := false
+		if !may && err == nil && joined.Resource == j.resource { // A guess holds no passage out. It keeps the whole text from those readers.
+			known, guessed, err = j.readersKnow(p.sureWords(), base, sides)
+		}
+		if stands = may || guessed; err != nil {
 			return nil, err
-		} else if may {
+		} else if stands {
+			asked.unshown = asked.unshown || guessed
 			asked.words, asked.known = slices.Concat(asked.words, p.words(anyWord)), slices.Concat(asked.known, known)
 		}
 	}
@@ -104,6 +113,11 @@ func (j *joiner) mergeProse(joined, base, next *draft, how manner) (*proseOutcom
 	if !stands {
 		heldOut = p.words(func(word merge.Typed) bool { return word.ID != spared })
 		if ok, err := p.holdOut(); !ok {
+			return nil, err
+		}
+	}
+	if how != forBase {
+		if asked, err = p.withNewNames(asked, base, sides); err != nil {
 			return nil, err
 		}
 	}
@@ -146,7 +160,7 @@ const spared = -1
 func (p *proseMerge) run() (ok bool, err error) {
 	p.back = nil
 	for side := range 2 { // A side that has changed nothing needs no comparison, unless it has typed words and taken them out again.
-		if other := p.texts[2-side]; bytes.Equal(p.texts[0], p.texts[1+side]) && len(p.cuts[side].Returned(string(other))) == 0 {
+		if other := p.texts[2-side]; bytes.Equal(p.texts[0], p.texts[1+side]) && len(p.cuts[side].ToAsk(string(other), string(p.texts[1+side]))) == 0 {
 			p.Merged = merge.Merged{Text: other}
 			return true, nil
 		}
@@ -159,7 +173,7 @@ func (p *proseMerge) run() (ok bool, err error) {
 	}
 	for cutter, cuts := range p.cuts {
 		typed := p.Typed
-		for _, word := range cuts.Returned(string(p.Text)) {
+		for _, word := range cuts.ToAsk(string(p.Text), string(p.texts[1+cutter])) {
 			for len(typed) > 0 && typed[0].End <= word.Start {
 				typed = typed[1:]
 			}
@@ -189,6 +203,44 @@ func (p *proseMerge) holdOut() (ok bool, err error) {
 		}
 	}
 	return false, nil
+}
+
+// withNewNames applies rule 4. Readers who never had the name that went are kept from the text. A guest's copy has nobody to ask.
+func (p *proseMerge) withNewNames(a asked, base *draft, sides [2]*draft) (asked, error) {
+	if sides[0].Resource == vault.GuestCopyOf(sides[0].Scope) {
+		return a, nil
+	}
+	for _, side := range p.texts[1:] {
+		brought, gone := merge.NewNames(string(p.texts[0]), string(side), string(p.Text))
+		if brought = slices.DeleteFunc(brought, func(name string) bool { return slices.Contains(a.words, name) }); len(brought) == 0 {
+			continue
+		}
+		known, shown, err := p.readersKnow(gone, base, sides)
+		if err != nil {
+			return a, err
+		}
+		a.words, a.known, a.unshown = slices.Concat(a.words, brought), slices.Concat(a.known, known), a.unshown || !shown
+	}
+	return a, nil
+}
+
+// askAboutNewNames applies rule 4 to a text that was merged by another base.
+func (j *joiner) askAboutNewNames(merged, base, ours, theirs *draft) error {
+	texts, err := j.texts(base, ours, theirs, merged)
+	if err != nil || !merge.IsProse(merged.Path) {
+		return unlessUnmergeable(err)
+	}
+	p := proseMerge{joiner: j, texts: texts[:3], Merged: merge.Merged{Text: texts[3]}}
+	if merged.asked, err = p.withNewNames(merged.asked, base, [2]*draft{ours, theirs}); !merged.asked.isEmpty() {
+		merged.setText(p.Text)
+	}
+	return err
+}
+
+// sureWords returns those that are back and were taken out, and are not just like a name that was.
+func (p *proseMerge) sureWords() []string {
+	sure := [2][]merge.Span{p.cuts[0].Returned(string(p.Text)), p.cuts[1].Returned(string(p.Text))}
+	return p.words(func(word merge.Typed) bool { return word.ID == spared || slices.Contains(sure[1-word.Side], word.Span) })
 }
 
 func anyWord(merge.Typed) bool { return true }

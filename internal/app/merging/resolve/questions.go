@@ -18,6 +18,8 @@ type asked struct {
 	// words are those that one side took out, and known the versions that show all readers to have them already.
 	words []string
 	known []item.ID
+	// unshown is set if no version shows that.
+	unshown bool
 	// sentences are those that both sides changed.
 	sentences []string
 }
@@ -31,6 +33,9 @@ func (j *joiner) askOfCopy(loser *draft) (*vault.NewAsk, error) {
 	return asked{words: loser.heldOut}.in([]byte(text)), err
 }
 
+// ask returns what a version with a draft's text asks, or nil.
+func (d *draft) ask() *vault.NewAsk { return d.asked.in(d.text) }
+
 func (a asked) isEmpty() bool { return len(a.words)+len(a.sentences) == 0 }
 
 func (a asked) with(sentences []string) asked {
@@ -43,7 +48,7 @@ func (a asked) in(text []byte) *vault.NewAsk {
 	if a.isEmpty() {
 		return nil
 	}
-	ask, vocabulary := vault.NewAsk{Known: a.known, Size: int64(len(text))}, merge.VocabularyOf(string(text))
+	ask, vocabulary := vault.NewAsk{Known: a.known, Unshown: a.unshown, Size: int64(len(text))}, merge.VocabularyOf(string(text))
 	for _, word := range a.words {
 		if at, has := vocabulary.Find(word); has {
 			ask.Words = append(ask.Words, document.Span{Start: uint32(at.Start), End: uint32(at.End)})
@@ -97,12 +102,14 @@ func (s Settler) Questions(ctx context.Context, version vault.Entry) (open []Que
 	}
 	vocabulary := merge.VocabularyOf(text)
 	for _, ask := range version.Asks {
-		q, err := j.asks(ask)
+		q, merged, err := j.asks(ask)
 		if err != nil {
 			return nil, err
 		}
 		if len(q.Words) > 0 {
+			forms := formsOf(q.Words, text, merged)
 			q.Words = slices.DeleteFunc(q.Words, func(word string) bool { return !vocabulary.Has(word) })
+			q.Words = append(q.Words, forms...)
 			q.Holds = len(q.Words) > 0
 		}
 		q.Sentences = slices.DeleteFunc(q.Sentences, func(sentence string) bool { return !strings.Contains(text, sentence) })
@@ -115,12 +122,27 @@ func (s Settler) Questions(ctx context.Context, version vault.Entry) (open []Que
 	return open, nil
 }
 
-// asks returns a question as its merge put it.
-func (j *joiner) asks(ask document.Ask) (Question, error) {
+// formsOf returns the other forms that some words have been given in a text, since the merge that asked about them.
+func formsOf(words []string, text, merged string) []string {
+	cuts := merge.Cuts{}
+	cuts.Ask(words)
+	return wordsAt(text, cuts.OtherForms(text, merged))
+}
+
+// wordsAt returns each once, sorted.
+func wordsAt(text string, spans []merge.Span) (words []string) {
+	for _, at := range spans {
+		words = append(words, text[at.Start:at.End])
+	}
+	slices.Sort(words)
+	return slices.Compact(words)
+}
+
+// asks returns a question as its merge put it, and the text of that.
+func (j *joiner) asks(ask document.Ask) (_ Question, text string, _ error) {
 	q := Question{Merge: ask.Merge, Holds: ask.Holds}
-	var text string
 	if fate, _ := j.Node.Eraser.Fate(j.scope.Space, j.scope.ID, j.resource, ask.Merge); fate == replicate.Thinned { // It is spared while the story has its words.
-		return Question{Merge: ask.Merge}, nil
+		return Question{Merge: ask.Merge}, "", nil
 	}
 	merged, err := j.Vault.Stat(j.scope, item.ResourceID{}, ask.Merge) // It may be of a document that this one has replaced.
 	d := &draft{Entry: merged}
@@ -129,9 +151,9 @@ func (j *joiner) asks(ask document.Ask) (Question, error) {
 	}
 	own := slices.IndexFunc(d.Asks, func(other document.Ask) bool { return other.Merge == ask.Merge })
 	if isLost(err) || err == nil && own < 0 {
-		return q, nil
+		return q, "", nil
 	} else if err != nil {
-		return q, err
+		return q, "", err
 	}
 	quote := func(spans []document.Span) (quoted []string) {
 		for _, s := range spans {
@@ -142,7 +164,7 @@ func (j *joiner) asks(ask document.Ask) (Question, error) {
 		return quoted
 	}
 	q.Words, q.Sentences = quote(d.Asks[own].Words), quote(d.Asks[own].Sentences)
-	return q, nil
+	return q, text, nil
 }
 
 // heldWords reports whether a version, or the one that it shows, has words that a merge has asked about. In doubt it has.

@@ -50,7 +50,7 @@ func (j *joiner) readersKnow(words []string, base *draft, sides [2]*draft) (know
 		if err != nil && !isLost(err) {
 			return nil, false, err
 		}
-		has := merge.VocabularyOf(text).Has
+		has := merge.Mentions(text)
 		if slices.ContainsFunc(unknown[0], has) && j.Vault.AllMayOpen(j.scope, d.Version) {
 			known, unknown[0] = append(known, d.Version), slices.DeleteFunc(unknown[0], has)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harborline/internal/content/document"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -18,6 +19,12 @@ type remaking struct {
 	*joiner
 	run  *ownRun
 	onto *draft
+	// standIns has the version that has been written for each save.
+	standIns map[item.ID]vault.Entry
+}
+
+func (j *joiner) remaking(run *ownRun, onto *draft) *remaking {
+	return &remaking{j, run, onto, map[item.ID]vault.Entry{}}
 }
 
 // remade is what one save comes to.
@@ -38,6 +45,7 @@ func (m *remaking) remake(save *draft) (r remade, err error) {
 		return r, err
 	}
 	r.own = new(*save)
+	r.own.asked = asked{words: save.heldOut, unshown: true}
 	cuts, err := m.cuts(m.onto, m.run.base, save)
 	if err == nil {
 		_, err = m.blankFrom(m.run.base, r.own, cuts)
@@ -48,6 +56,31 @@ func (m *remaking) remake(save *draft) (r remade, err error) {
 	words, _, err := m.wording(r.own)
 	r.listable = cuts.In(words) == 0
 	return r, err
+}
+
+// blankRedacted takes the words that the present text has blanks for out of a run's unsent saves, wherever their texts or titles have them.
+func (j *joiner) blankRedacted(run *ownRun, fork []item.ID, onto *draft) error {
+	before, err := j.text(run.base)
+	if err != nil {
+		return unlessUnmergeable(err)
+	}
+	gone, err := j.redacted(string(before), run.base.Path, fork, onto)
+	if err != nil {
+		return unlessUnmergeable(err)
+	}
+	for _, save := range run.kept() {
+		if len(gone) == 0 || save.Version == run.sent {
+			continue
+		} else if text, err := j.text(save); unlessUnmergeable(err) != nil {
+			return err
+		} else if merge.Mergeable(text) && gone.In(string(text)) {
+			save.setText([]byte(gone.Blanked(string(text))))
+		}
+		if save.Path = gone.Blanked(save.Path); document.CheckPath(save.Path) != nil { // A blank can be longer than a name.
+			save.Path = onto.Path
+		}
+	}
+	return nil
 }
 
 // inPlace writes the saves again where they were, without what has been erased, and merges the last with the present text.
@@ -72,12 +105,17 @@ func (m *remaking) inPlace() error {
 				continue
 			}
 		}
-		if side, err = m.putFor(save, m.scope, vault.Write{Resource: m.resource, Parents: parents, Path: save.Path, Mode: save.Mode}, r.own); err != nil {
+		if side, err = m.putFor(save, m.scope, vault.Write{Resource: m.resource, Parents: parents, Path: m.pathOf(save), Mode: save.Mode}, r.own); err != nil {
 			return err
 		}
-		parents = []item.ID{side.Version}
+		parents, m.standIns[save.Version] = []item.ID{side.Version}, side
 	}
 	if m.run.end != nil { // It has seen no more than before, so the present text waits for review.
+		if with := m.onto.tips(); r.loser == nil && len(with) == 1 {
+			if _, err := m.Vault.SetNote(m.scope, remadeTopic+side.Version.String(), with[0][:]); err != nil {
+				return err
+			}
+		}
 		end, err := m.Vault.RemoveSeen(m.ctx, m.scope, m.resource, parents)
 		if err != nil {
 			return err
@@ -109,6 +147,8 @@ func (m *remaking) inPlace() error {
 	merged, err := m.put(m.scope, w, r.joined)
 	if err != nil {
 		return err
+	} else if r.loser != m.run.last() {
+		m.standIns[m.run.last().Version] = merged
 	}
 	return m.dropFor(merged)
 }
@@ -127,18 +167,18 @@ func (m *remaking) onTop() error {
 			return err
 		} else if same, err := m.same(r.joined, &draft{Entry: latest}); err != nil {
 			return err
-		} else if same && latest.Path == m.path() || latest.Deleted {
-			continue
+		} else if !latest.Deleted && (!same || latest.Path != m.path()) {
+			w := vault.Write{Resource: latest.Resource, Parents: []item.ID{latest.Version}, Path: m.path(), Mode: m.mode()}
+			if latest, err = m.putFor(save, latest.Scope, w, r.joined); err != nil {
+				return err
+			}
 		}
-		w := vault.Write{Resource: latest.Resource, Parents: []item.ID{latest.Version}, Path: m.path(), Mode: m.mode()}
-		if latest, err = m.putFor(save, latest.Scope, w, r.joined); err != nil {
-			return err
+		if m.standIns[save.Version] = latest; r.loser == save {
+			m.standIns[save.Version] = aside
 		}
 	}
 	if m.run.end != nil {
 		return m.deleteMoved(latest)
-	} else if latest.Version == m.onto.Version && aside.Version != (item.ID{}) {
-		latest = aside
 	}
 	return m.dropFor(latest)
 }
@@ -178,13 +218,50 @@ func conflictName(beside string, version item.ID) string {
 	return vault.ConflictName(beside, hex.EncodeToString(version[:4]))
 }
 
-// dropFor drops the saves that were never sent. The version that stands for them is ahead of that in the store.
+// dropFor drops the saves that were never sent. What stands for each is ahead of that in the store: its own stand-in, or the next save's, or else a version.
 func (m *remaking) dropFor(version vault.Entry) error {
 	if len(m.run.unsent) == 0 {
 		return nil
 	}
-	m.Node.Writes.Remake(m.run.unsent, replicate.Placed{Space: version.Scope.Space, Resource: version.Resource, Version: version.Version})
-	return m.Vault.DropUnsent(m.ctx, vault.Doc{Scope: m.scope, Resource: m.resource}, m.run.unsent)
+	unsent := m.run.unsent
+	for _, r := range slices.Backward(m.run.replacements) { // They are withheld only while the deletion before them is.
+		if err := m.dropReplacement(r, version); err != nil {
+			return err
+		}
+		unsent = unsent[:len(unsent)-len(r.run.unsent)]
+	}
+	if err := m.keepRemarks(); err != nil {
+		return err
+	}
+	for _, id := range slices.Backward(unsent) {
+		if own, has := m.standIns[id]; has {
+			version = own
+		}
+		if err := m.noteStandIn(id, version); err != nil {
+			return err
+		}
+	}
+	return m.Vault.DropUnsent(m.ctx, vault.Doc{Scope: m.scope, Resource: m.resource}, unsent)
+}
+
+func (m *remaking) noteStandIn(id item.ID, version vault.Entry) error {
+	save, err := m.load(id)
+	if err != nil {
+		return err
+	}
+	same, err := m.same(save, &draft{Entry: version})
+	if err != nil {
+		return err
+	}
+	return m.Node.Writes.Remake(id, replicate.Placed{Space: version.Scope.Space, Resource: version.Resource, Version: version.Version, Differs: !same})
+}
+
+// keepRemarks gives the comments on those saves another text to rest on.
+func (m *remaking) keepRemarks() error {
+	if m.onto.Resource != m.resource {
+		return m.settleRemarks()
+	}
+	return m.Remarks.Outlast(m.ctx, m.scope, m.resource, m.run.unsent)
 }
 
 // path is the document's from now on. [joiner.carryName] has seen to that of one which has moved.
@@ -193,6 +270,14 @@ func (m *remaking) path() string {
 		return m.run.last().Path
 	}
 	return m.onto.Path
+}
+
+// pathOf is that of a save's stand-in. A title that the eraser has changed may have had what they took out.
+func (m *remaking) pathOf(save *draft) string {
+	if m.onto.Path != m.run.base.Path {
+		return m.onto.Path
+	}
+	return save.Path
 }
 
 func (m *remaking) mode() fs.FileMode {
@@ -208,7 +293,7 @@ func (j *joiner) putFor(save *draft, in vault.Scope, w vault.Write, d *draft) (v
 	if err != nil {
 		return vault.Entry{}, err
 	}
-	w.Time = save.Time
+	w.Time, w.Ask = save.Time, d.ask()
 	return j.Vault.PutRemade(j.ctx, in, w, save.Written, content)
 }
 
@@ -217,6 +302,7 @@ func (j *joiner) put(in vault.Scope, w vault.Write, d *draft) (vault.Entry, erro
 	if err != nil {
 		return vault.Entry{}, err
 	}
+	w.Ask = d.ask()
 	return j.Vault.Put(j.ctx, in, w, content)
 }
 

@@ -39,6 +39,9 @@ func (s Settler) CheckReplacements(ctx context.Context, old vault.Doc) error {
 // CheckPossibleReplacement is [Settler.CheckReplacements] for a document, of any scope, that does not name the old one but may have been made from it.
 // It counts only if its current version passes a test. Nothing is merged into it.
 func (s Settler) CheckPossibleReplacement(ctx context.Context, old, begun vault.Doc, counts func(now vault.Entry) bool) error {
+	if s.Node.Writes.IsUnsettled(old.Scope.Space, old.Resource) { // Settling may take it along to where the old one has moved.
+		return errTooEarly
+	}
 	now, listed := s.listedAs(ctx, begun, nil)
 	if !listed || !s.mayWrite(s.Device, now.Scope) || !counts(now) {
 		return nil
@@ -65,9 +68,33 @@ func (s Settler) MayHaveBeenCrossed(old vault.Doc) bool {
 // awaitsCheck reports whether [Settler.CheckReplacements] has yet to change a document. In doubt it has.
 func (s Settler) awaitsCheck(ctx context.Context, file vault.Entry) bool {
 	return slices.ContainsFunc(s.Vault.Forerunners(vault.Doc{Scope: file.Scope, Resource: file.Resource}), func(old item.ResourceID) bool {
-		undoes, err := s.joiner(ctx, file.Scope, old).checkReplacement(vault.Doc{Scope: file.Scope, Resource: file.Resource}, file, false)
+		j := s.joiner(ctx, file.Scope, old)
+		undoes, err := j.checkReplacement(vault.Doc{Scope: file.Scope, Resource: file.Resource}, file, false)
+		if !undoes && err == nil {
+			undoes, err = j.mayUndoBeforeDeletion(file)
+		}
 		return undoes || err != nil && !isLost(err)
 	})
+}
+
+// mayUndoBeforeDeletion is for a replacement that has come ahead of its author's deletion of the old document.
+// Only that shows what the author had seen, so until then all that was ever taken out counts.
+func (j *joiner) mayUndoBeforeDeletion(replacement vault.Entry) (bool, error) {
+	old, err := j.load(item.ID{})
+	if err != nil || old.Deleted {
+		return false, err
+	}
+	first, open, err := j.firstReplacement(vault.Doc{Scope: replacement.Scope, Resource: replacement.Resource})
+	if !open {
+		return false, err
+	} else if own, _, err := j.crossingOwnDeletion(first); err != nil || own != (item.ID{}) {
+		return false, err
+	}
+	cuts, errCuts := j.cutsOfAllTime(old.Entry)
+	kept, _, errKept := j.wording(old)
+	words, known, err := j.wording(&draft{Entry: replacement})
+	cuts.Spare(kept)
+	return !known || cuts.In(words) > 0 || j.Node.Eraser.CountFor(j.scope.Space, j.scope.ID, j.resource) > 0, cmp.Or(errCuts, errKept, err)
 }
 
 // firstReplacement returns the version that began the row of replacements which ends with one.

@@ -53,7 +53,7 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 			joined = texts[0]
 		}
 	}
-	base, err := j.base([]item.ID{joined.Version}, version, 0)
+	base, err := j.baseOfDeleted(joined, version)
 	if err != nil {
 		return out, err
 	}
@@ -76,7 +76,7 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 			if _, removed := j.lostBase(joined.tips(), accepted.tips()); removed && current.Deleted { // What was deleted was made from an erased text.
 				joined, loser = new(*accepted), joined
 			}
-			if err := j.blank(joined, base, loser); err != nil {
+			if err := j.holdBack(joined, base, loser); err != nil {
 				return out, err
 			}
 			made, err := j.saveCopy(loser, in, joined.Path)
@@ -84,6 +84,11 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 				return out, err
 			}
 			out.Copy = &made
+		}
+	}
+	if current.Deleted && !joined.Deleted {
+		if err := j.holdBackForerunners(joined); err != nil {
+			return out, err
 		}
 	}
 	repeated, err := j.repeatedOn(version)
@@ -103,10 +108,7 @@ func (s Settler) Decline(ctx context.Context, in vault.Scope, resource item.Reso
 		return vault.Entry{}, err
 	}
 	if current.Action == document.MovedAway {
-		if err := s.joiner(ctx, in, resource).recallCuts(current, version); err != nil && !isLost(err) {
-			return vault.Entry{}, err
-		}
-		return s.dismiss(ctx, current, version)
+		return s.declineLeftBehind(ctx, current, version)
 	}
 	history := ancestry.Of(&s.Node.Reader, in.Space, resource)
 	if slices.ContainsFunc(current.Heads, func(head item.ID) bool { // A head that it was made from would be declined with it.
@@ -117,6 +119,19 @@ func (s Settler) Decline(ctx context.Context, in vault.Scope, resource item.Reso
 		}
 	}
 	return s.Vault.Decline(ctx, in, resource, version)
+}
+
+// declineLeftBehind puts back what an edit had blanked where its document is now, and then dismisses it.
+func (s Settler) declineLeftBehind(ctx context.Context, moved vault.Entry, version item.ID) (vault.Entry, error) {
+	doc := vault.Doc{Scope: moved.Scope, Resource: moved.Resource}
+	if err := s.Vault.Reviewing.Lock(ctx, doc); err != nil {
+		return vault.Entry{}, err
+	}
+	defer s.Vault.Reviewing.Unlock(doc)
+	if err := s.joiner(ctx, doc.Scope, doc.Resource).recallCuts(moved, version); err != nil && !isLost(err) {
+		return vault.Entry{}, err
+	}
+	return s.dismiss(ctx, moved, version)
 }
 
 // dismiss lets the end of a moved document follow a version, which then waits no more.
@@ -148,7 +163,7 @@ func (j *joiner) carryThen(moved vault.Entry, edit *draft, asked bool, then func
 	} else if there, err = j.carryName(moved, there, edit); err != nil {
 		return out, err
 	}
-	base, err := j.base([]item.ID{moved.Version}, edit.Version, 0)
+	base, err := j.baseAfterMove(moved, edit.Version)
 	if err != nil {
 		return out, err
 	}
@@ -156,6 +171,12 @@ func (j *joiner) carryThen(moved vault.Entry, edit *draft, asked bool, then func
 	joined, loser, err := j.withEditAs(accepting, current, base, edit)
 	if err != nil {
 		return out, err
+	}
+	if loser == edit && base.Deleted { // The moved text stays as it is.
+		if there, err = j.askOnce(moved, there, edit); err != nil {
+			return out, err
+		}
+		joined = &draft{Entry: there}
 	}
 	undone, _, err := j.bringsBack(edit, base, current)
 	if err != nil {
@@ -208,9 +229,9 @@ func (j *joiner) supplant(moved, there vault.Entry, edit *draft) (out Outcome, e
 	return out, err
 }
 
-// update gives another document a draft's content, unless it has that or is deleted.
+// update gives another document a draft's content, unless it is deleted, or has that and there is nothing to ask.
 func (j *joiner) update(there vault.Entry, d *draft) (vault.Entry, error) {
-	if same, err := j.same(d, &draft{Entry: there}); same || err != nil || there.Deleted {
+	if same, err := j.same(d, &draft{Entry: there}); same && len(d.asked.words) == 0 || err != nil || there.Deleted {
 		return there, err
 	}
 	return j.copyOnto(there, d, document.Accepted)
@@ -219,7 +240,7 @@ func (j *joiner) update(there vault.Entry, d *draft) (vault.Entry, error) {
 // withEdit returns what a moved document comes to with an edit from its old place, and the side that has lost if they clash.
 // The current wording stays, unless only the edit's brings no words back.
 func (j *joiner) withEdit(current, base, edit *draft) (joined, loser *draft, _ error) {
-	return j.withEditAs(taking, current, base, edit)
+	return j.withEditAs(repeating, current, base, edit)
 }
 
 func (j *joiner) withEditAs(how manner, current, base, edit *draft) (joined, loser *draft, _ error) {
@@ -228,11 +249,13 @@ func (j *joiner) withEditAs(how manner, current, base, edit *draft) (joined, los
 		return joined, nil, err
 	} else if !current.Deleted && j.overrules(edit.tips(), current.tips()) { // What was moved has been erased.
 		kept := *edit
-		err := j.blankWithoutBase(&kept, current)
-		joined.adopt(&kept)
+		err := j.holdBack(&kept, base, current)
+		if joined.adopt(&kept); kept.Scope != current.Scope { // Its own versions show nothing about the readers there.
+			joined.asked.known, joined.asked.unshown = nil, true
+		}
 		return joined, current, err
 	} else if base.Deleted {
-		return joined, edit, j.blankWithoutBase(joined, edit)
+		return joined, edit, j.holdBack(joined, base, edit)
 	}
 	if undone, _, err := j.bringsBack(joined, base, edit); err != nil {
 		return nil, nil, err
@@ -248,7 +271,7 @@ func (j *joiner) withEditAs(how manner, current, base, edit *draft) (joined, los
 	} else if exposes, err := j.lastingExposure(joined, base, edit); err != nil {
 		return nil, nil, err
 	} else if !theirs.harmless && theirs.exposes >= exposes {
-		return joined, edit, j.blank(joined, base, edit)
+		return joined, edit, j.holdBack(joined, base, edit)
 	}
 	joined.adopt(&theirs.draft)
 	return joined, current, nil
@@ -259,11 +282,13 @@ func (j *joiner) fillBlanks(current, base, edit *draft) (*draft, error) {
 	filled, blanked := *current, *base
 	cuts, err := j.cuts(edit, base, current)
 	if err == nil {
-		_, err = j.keepOut(&blanked, cuts)
+		_, err = j.blankFrom(base, &blanked, cuts)
 	}
 	if err != nil || !blanked.merged {
 		return nil, err
 	} else if kept, err := j.takeContent(&filled, &blanked, edit, false); !kept {
+		return nil, err
+	} else if err := j.askAboutNewNames(&filled, base, current, edit); err != nil { // The blanked base no longer shows that a name has gone.
 		return nil, err
 	}
 	if words, _, err := j.wording(&filled); err != nil || cuts.In(words) > 0 { // They had not been blanked, and that base hid them from the merge.
@@ -305,7 +330,7 @@ func (j *joiner) hasUnseenText(moved, deletion vault.Entry) bool {
 func (j *joiner) copyOnto(parent vault.Entry, d *draft, action document.Action) (vault.Entry, error) {
 	w := vault.Write{Resource: parent.Resource, Parents: []item.ID{parent.Version}, Mode: d.Mode, Action: action}
 	if d.merged {
-		w.Ask = d.asked.in(d.text)
+		w.Ask = d.ask()
 		return j.Vault.Put(j.ctx, parent.Scope, w, bytes.NewReader(d.text))
 	}
 	content, err := j.Vault.Open(d.Scope, d.Resource, d.Version)

@@ -32,6 +32,8 @@ type Settler struct {
 	Combine func(context.Context, vault.Scope, item.ResourceID) (bool, error)
 	// Combined, if set, returns the text that Combine would give all the heads, or nil.
 	Combined func(context.Context, vault.Doc) ([]byte, error)
+	// Remarks is needed only by a [Watcher].
+	Remarks Remarks
 }
 
 // Heads returns the concurrent versions of a document that one [Settler.Join] takes.
@@ -153,11 +155,21 @@ func (j *joiner) conclude(joined *draft, losers []*draft, versions []item.ID) er
 	action := document.Joined
 	for _, loser := range losers {
 		action = document.Conflicted
-		if _, err := j.saveCopy(loser, j.scope, joined.Path); err != nil {
+		if err := j.keepLoser(loser, joined.Path); err != nil {
 			return err
 		}
 	}
 	_, err := j.write(joined, versions, action)
+	return err
+}
+
+// keepLoser saves a conflict copy. If the loser was made from an erased version, nothing shows which of its words were erased, so the copy waits for review.
+func (j *joiner) keepLoser(loser *draft, beside string) (err error) {
+	if slices.Contains(j.crossed(), loser.Version) {
+		_, err = j.KeepForReview(j.ctx, loser.Entry, j.scope, conflictName(beside, loser.Version))
+	} else {
+		_, err = j.saveCopy(loser, j.scope, beside)
+	}
 	return err
 }
 
@@ -187,9 +199,13 @@ func (j *joiner) leftToAnother(heads []item.ID) bool {
 	return false
 }
 
-func (s Settler) mayWrite(device identity.DeviceID, in vault.Scope) (may bool) {
-	_ = s.Node.Graph(in.Space, func(g *authority.Graph) { may = g.DeviceLevel(device, in.ID) >= authority.Write })
-	return may
+func (s Settler) mayWrite(device identity.DeviceID, in vault.Scope) bool {
+	return s.has(authority.Write, device, in)
+}
+
+func (s Settler) has(level authority.Level, device identity.DeviceID, in vault.Scope) (has bool) {
+	_ = s.Node.Graph(in.Space, func(g *authority.Graph) { has = g.DeviceLevel(device, in.ID) >= level })
+	return has
 }
 
 // onlyJoins reports whether a version has several parents, and equals one of them. In doubt it does.

@@ -30,12 +30,13 @@ func (s Settler) Admit(ctx context.Context, suggested Suggested) (*Admission, er
 	if err := errors.Join(errBase, errNow); err != nil {
 		return nil, err
 	}
-	cuts, err := j.cuts(now, base, base)
-	if err != nil {
+	cuts, errCuts := j.cuts(now, base, base)
+	kept, _, err := j.wording(now)
+	if err := errors.Join(errCuts, err); err != nil {
 		return nil, err
 	}
 	var words []string
-	for _, at := range cuts.Returned(suggested.Text) {
+	for _, at := range cuts.ToAsk(suggested.Text, kept) {
 		if suggested.Span.Start < at.End && at.Start < suggested.Span.End {
 			words = append(words, suggested.Text[at.Start:at.End])
 		}

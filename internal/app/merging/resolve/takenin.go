@@ -10,12 +10,22 @@ import (
 	"harborline/internal/sync/replicate"
 )
 
-// Two admins' devices can each take in the same save by a guest. The history shows two versions, with one date and the same bytes.
-// A merge that took them for two edits could keep the guest's words twice.
+// Two admins' devices can each take in the same save by a guest, and two devices can each make the same save again without the late work under it.
+// The history shows two versions, with one date and the same bytes. A merge that took them for two edits could keep their words twice, or make a needless conflict copy.
 
-// takenIn returns the guests' saves that a side has and the other lacks, newest first.
+func isGuests(d *draft) bool { return d.Action == document.Mirrored }
+
+// mayBeWrittenTwice returns a test for such versions. Only a document with late work has the second sort.
+func (j *joiner) mayBeWrittenTwice() func(*draft) bool {
+	if doc, _ := j.Node.Reader.Document(j.scope.Space, j.resource); doc.SetAside == 0 && len(j.Node.Reader.RuledOut(j.scope.Space, j.resource)) == 0 {
+		return isGuests
+	}
+	return func(d *draft) bool { return isGuests(d) || d.Action == document.Saved && !d.Deleted }
+}
+
+// takenIn returns the saves of some sort that a side has and the other lacks, newest first.
 // It reports whether that side also has a version which this device cannot read, and fails for one that it cannot read yet.
-func (j *joiner) takenIn(side, other []item.ID) (saves []*draft, hidden bool, err error) {
+func (j *joiner) takenIn(side, other []item.ID, is func(*draft) bool) (saves []*draft, hidden bool, err error) {
 	j.history.Walk(side, other, func(r replicate.Revision) ancestry.Next {
 		switch d, failure := j.load(r.ID); {
 		case isLost(failure):
@@ -23,7 +33,7 @@ func (j *joiner) takenIn(side, other []item.ID) (saves []*draft, hidden bool, er
 		case failure != nil:
 			err = failure
 			return ancestry.Stop
-		case d.Action == document.Mirrored:
+		case is(d):
 			saves = append(saves, d)
 		}
 		return ancestry.Follow
@@ -33,11 +43,12 @@ func (j *joiner) takenIn(side, other []item.ID) (saves []*draft, hidden bool, er
 
 // withTakenInTwice returns what the bases of two sides would be, if each save that both have taken in were one version.
 func (j *joiner) withTakenInTwice(bases, a, b []item.ID) ([]item.ID, error) {
-	ofA, _, err := j.takenIn(a, b)
+	twice := j.mayBeWrittenTwice()
+	ofA, _, err := j.takenIn(a, b, twice)
 	if len(ofA) == 0 || err != nil {
 		return bases, err
 	}
-	ofB, _, err := j.takenIn(b, a)
+	ofB, _, err := j.takenIn(b, a, twice)
 	if err != nil {
 		return nil, err
 	}
@@ -59,10 +70,10 @@ func (j *joiner) withTakenInTwice(bases, a, b []item.ID) ([]item.ID, error) {
 
 // mayShareHiddenSave reports whether one side has a guest's save, and the other a version that may be the same one for all this device can tell.
 func (j *joiner) mayShareHiddenSave(a, b []item.ID) (bool, error) {
-	ofA, hiddenInA, errA := j.takenIn(a, b)
+	ofA, hiddenInA, errA := j.takenIn(a, b, isGuests)
 	if len(ofA) == 0 && !hiddenInA {
 		return false, errA
 	}
-	ofB, hiddenInB, errB := j.takenIn(b, a)
+	ofB, hiddenInB, errB := j.takenIn(b, a, isGuests)
 	return len(ofA) > 0 && hiddenInB || len(ofB) > 0 && hiddenInA, cmp.Or(errA, errB)
 }

@@ -108,8 +108,9 @@ func (j *joiner) ownChanges(parent item.ID, r vault.Revision) (_ *draft, whole b
 		return nil, false, err
 	}
 	wanted := &draft{Entry: onto.Entry, standsFor: r.Parents}
-	if whole, err = j.take(wanted, base, edit, true); err == nil && !whole {
-		err = j.blank(wanted, base, edit)
+	wanted.takeName(base, edit)
+	if whole, err = j.takeAs(repeating, wanted, base, edit, true); err == nil && !whole {
+		err = j.holdBack(wanted, base, edit)
 	}
 	if err != nil {
 		return nil, false, err
@@ -277,7 +278,7 @@ func (j *joiner) writeOn(parent item.ID, d *draft, repeats vault.Revision) (_ va
 			return vault.Entry{}, err
 		}
 	}
-	return j.Vault.Put(j.ctx, j.scope, vault.Write{Resource: j.resource, Parents: parents, Path: d.Path, Mode: d.Mode, Time: repeats.Time, Again: true}, content)
+	return j.Vault.Put(j.ctx, j.scope, vault.Write{Resource: j.resource, Parents: parents, Path: d.Path, Mode: d.Mode, Time: repeats.Time, Again: true, Ask: d.ask()}, content)
 }
 
 // spareWorkOn comes before the decline of a version, which takes all that is dormant on it. What cannot be made again waits for a review of its own.
@@ -307,7 +308,7 @@ func (s Settler) spareWorkOn(ctx context.Context, in vault.Scope, resource item.
 func (j *joiner) repeatedOn(accepted item.ID) (latest []item.ID, _ error) {
 	log := j.builtOnLateWork(j.scope, j.resource)
 	j.findRepeats()
-	unsure := j.Node.Reader.ErasedSinceCut(j.scope.Space, accepted)
+	unsure := j.Node.Reader.ErasedSinceRevocation(j.scope.Space, accepted)
 	followed := map[item.ID]bool{}
 	for _, r := range log {
 		if !r.Standing.SetAside() || j.history.Includes([]item.ID{accepted}, []item.ID{r.Version}) {

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -24,9 +25,9 @@ func (s Settler) Undecided(ctx context.Context, file vault.Entry) bool {
 
 // mayUndoRival reports whether a file may have what was taken out in a version that it clashed with. That lasts until a person
 // has dealt with the conflict copy, or has written on both versions. Prose never does, since its merge asks instead.
-// Any file does, while it undoes a removal from the document that it has replaced.
+// Any file does, while it undoes a removal from the document that it has replaced, or a cut that is set aside with late work.
 func (s Settler) mayUndoRival(ctx context.Context, file vault.Entry) bool {
-	if !file.Deleted && s.awaitsCheck(ctx, file) {
+	if !file.Deleted && (s.awaitsCheck(ctx, file) || s.awaitsRepeat(ctx, file)) {
 		return true
 	}
 	rivals := s.Vault.Rivals(vault.Doc{Scope: file.Scope, Resource: file.Resource})
@@ -45,10 +46,34 @@ func (s Settler) mayUndoRival(ctx context.Context, file vault.Entry) bool {
 	})
 }
 
+// awaitsRepeat reports whether a file has words that were taken out in work on a late edit, which has yet to be made again. In doubt it has.
+func (s Settler) awaitsRepeat(ctx context.Context, file vault.Entry) bool {
+	log := s.builtOnLateWork(file.Scope, file.Resource)
+	if log == nil {
+		return false
+	}
+	j, cuts := s.joiner(ctx, file.Scope, file.Resource), merge.Cuts{}
+	j.findRepeats()
+	for _, r := range log {
+		if _, repeated := j.repeats[r.Version]; isOwnWork(r) && !repeated && len(r.Parents) > 0 {
+			edit, errEdit := j.load(r.Version)
+			more, errCuts := j.cutsOfStep(step{r.Parents[0], r.Version})
+			now, _, errNow := j.wording(edit)
+			if err := cmp.Or(errEdit, errCuts, errNow); err != nil && !isLost(err) {
+				return true
+			}
+			cuts.Add(more)
+			cuts.Spare(now)
+		}
+	}
+	words, _, err := j.wording(&draft{Entry: file})
+	return err != nil || cuts.In(words) > 0
+}
+
 // Doubts returns a warning for a file that is [Settler.Undecided], which is to be shown before it reaches new readers.
 func (s Settler) Doubts(ctx context.Context, file vault.Entry) []schema.Warning {
 	if words, held := s.heldWords(ctx, file); held {
-		return []schema.Warning{{Kind: schema.WarnHidden, Field: "a merge", Value: "it has words that a colleague took out, and no writer has said that they may stay" + listed(words)}}
+		return []schema.Warning{{Kind: schema.WarnHidden, Field: "a merge", Value: "it has words that a colleague took out, or names that may stand for them, and no writer has said that they may stay" + listed(words)}}
 	} else if !s.mayUndoRival(ctx, file) {
 		return nil
 	}

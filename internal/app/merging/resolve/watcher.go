@@ -36,9 +36,6 @@ type Watcher struct {
 	leftBehind map[subject]bool
 	// surveyed are the scopes in which those from before the start have been found.
 	surveyed map[vault.Scope]bool
-	// rivalsMet has when each document was first seen to have moved to several places, and originals has those documents by their copies.
-	rivalsMet map[subject]time.Time
-	originals map[item.ResourceID][]subject
 }
 
 // subject is a document or, with no resource, all of a scope.
@@ -55,7 +52,7 @@ type watched struct {
 // NewWatcher returns a watcher. Pass it every event of the vault through Handle, and call Run.
 func NewWatcher(s Settler, current func(vault.Scope) bool, leaving func(item.ResourceID) bool, failed func(error)) *Watcher {
 	return &Watcher{Settler: s, current: current, leaving: leaving, failed: failed, wake: await.NewBell(), waiting: map[subject]*watched{}, searched: map[vault.Scope]bool{},
-		leftBehind: map[subject]bool{}, surveyed: map[vault.Scope]bool{}, rivalsMet: map[subject]time.Time{}, originals: map[item.ResourceID][]subject{}}
+		leftBehind: map[subject]bool{}, surveyed: map[vault.Scope]bool{}}
 }
 
 // Handle takes one event of the vault. It never waits.
@@ -74,9 +71,6 @@ func (w *Watcher) Handle(e vault.Event) {
 	}
 	now := time.Now()
 	w.add(about, watched{changed: now, due: now.Add(turn), contested: e.Kind == vault.Contested})
-	for _, original := range w.originals[e.Resource] {
-		w.add(original, watched{changed: now, due: now.Add(turn)})
-	}
 }
 
 // add needs the lock.
@@ -138,9 +132,6 @@ func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 	}
 	ctx = vault.WatchReads(ctx, w.Vault)
 	wait, err := w.settle(ctx, about, state)
-	if wait <= 0 && err == nil {
-		wait, err = w.keepRivalsCut(ctx, about, state)
-	}
 	if unread := vault.Overlooked(ctx); unread != nil {
 		err = unread
 	}

@@ -7,6 +7,8 @@ const (
 	longFrom = MaxCompared / 8
 	// maxReadBytes is how much of a history one question reads. If that does not settle it, the user is asked.
 	maxReadBytes = 256 << 20
+	// maxReadAhead is how much of one is read before any question needs it.
+	maxReadAhead = 32 << 20
 	// Versions are read up to batchVersions or batchBytes at a time, so that they share a parser.
 	batchVersions, batchBytes = 64, 8 << 20
 	// maxWaitingBytes is how much a [Reader] gathers for one parser.

@@ -2,6 +2,7 @@ package revival
 
 import (
 	"bytes"
+	"context"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -92,26 +93,57 @@ func (s *summary) size() int { return len(s.most) + len(s.versions) + 3*len(s.pr
 
 func (s *summary) has(version item.ID) bool { return s.versions[keyOf(version)] }
 
-func (s *summary) add(version item.ID, t text) {
-	if s.has(version) {
+func (s *summary) add(version item.ID, t text) { s.adder().add(version, t) }
+
+// adder adds versions to a summary in turn. Each is much like the last, so it counts only where they differ.
+type adder struct {
+	*summary
+	// counts has the words and phrases of last, by their hashes.
+	last   text
+	counts map[uint32]int32
+}
+
+func (s *summary) adder() *adder {
+	// A text without words still has the two phrases that lie beyond its ends.
+	return &adder{summary: s, counts: map[uint32]int32{hashOf(wordSeed, phrase{}): 2}}
+}
+
+// take adds an earlier version, unless it has no words because it may only be waiting for its key.
+func (a *adder) take(old oldText) {
+	if old.known && len(old.words) > 0 || old.blank {
+		a.add(old.version, old.text)
+		a.note(old.sum)
+	}
+}
+
+func (a *adder) add(version item.ID, t text) {
+	if a.has(version) {
 		return
 	}
-	s.versions[keyOf(version)] = true
-	counts := make(map[uint32]int32, len(t.words))
-	for i, word := range t.words {
-		counts[hashOf(wordSeed, word)]++
-		counts[hashOf(wordSeed, t.around(i))]++
-	}
-	counts[hashOf(wordSeed, t.around(-1))]++
-	counts[hashOf(wordSeed, t.around(len(t.words)))]++
+	a.versions[keyOf(version)] = true
+	start, end := sharedEnds(a.last.words, t.words)
+	a.last.eachHash(start, end, func(hash uint32) { a.counts[hash]-- })
+	t.eachHash(start, end, func(hash uint32) {
+		a.counts[hash]++
+		a.most[hash] = max(a.most[hash], a.counts[hash])
+	})
+	a.last = t
 	for name := range t.names {
-		counts[hashOf(nameSeed, name)]++
+		a.note(hashOf(nameSeed, name))
 	}
 	for _, detail := range t.details {
-		counts[hashOf(nameSeed, detail)]++
+		a.note(hashOf(nameSeed, detail))
 	}
-	for hash, n := range counts {
-		s.most[hash] = max(s.most[hash], n)
+}
+
+func (s *summary) note(hash uint32) { s.most[hash] = max(s.most[hash], 1) }
+
+// eachHash yields those of a text's words, but for so many at its start and end, and of the phrases that reach between those two parts.
+func (t text) eachHash(start, end int, yield func(uint32)) {
+	for i := start - 1; i <= len(t.words)-end; i++ {
+		if yield(hashOf(wordSeed, t.around(i))); i >= start && i < len(t.words)-end {
+			yield(hashOf(wordSeed, t.words[i]))
+		}
 	}
 }
 
@@ -146,9 +178,27 @@ func (s Scope) Wrote(version vault.Entry, content []byte) {
 	known := s.Memory.borrow(version.Resource)
 	defer s.Memory.giveBack(version.Resource, known)
 	known.add(version.Version, splitSource(content))
-	known.most[hashOfBytes(content)] = 1
+	known.note(hashOfBytes(content))
 	if told := s.Memory.story(version.Resource); slices.Equal(version.Parents, []item.ID{told.newest}) {
 		last := vault.Revision{Version: version.Version, Path: version.Path, Author: version.Author, Action: version.Action, Written: version.Written}
 		s.Memory.keepStory(version.Resource, told.with([]vault.Revision{last}))
+	}
+}
+
+// ReadAhead takes in a document's history, so that the next question about it need not. What it cannot read is left to that question.
+func (s Scope) ReadAhead(ctx context.Context, resource item.ResourceID) {
+	known := s.Memory.borrow(resource)
+	defer s.Memory.giveBack(resource, known)
+	var unread []item.ID
+	for _, r := range slices.Backward(s.Node.Reader.History(s.In.Space, resource)) {
+		if !known.has(r.ID) {
+			unread = append(unread, r.ID)
+		}
+	}
+	adder := known.adder()
+	for old, err := range readAll(ctx, unread, maxReadAhead, func(version item.ID) ([]byte, error) { return s.contentOf(resource, version) }) {
+		if err == nil && ctx.Err() == nil {
+			adder.take(old)
+		}
 	}
 }

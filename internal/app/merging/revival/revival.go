@@ -172,19 +172,16 @@ func (s Scope) findReturned(ctx context.Context, added addition, e Edit, list fu
 	} else if !s.isAll(len(known.versions), e.Resource) {
 		earlier = slices.DeleteFunc(list(), known.has)
 	}
-	whole = true
+	whole, adder := true, known.adder()
 	for old, err := range readAll(ctx, earlier, maxReadBytes, func(version item.ID) ([]byte, error) { return s.contentOf(e.Resource, version) }) {
 		switch {
 		case errors.Is(err, errTooLong):
 			return &Question{Reason: TooLong, Resource: e.Resource}, false
 		case err != nil:
 			return &Question{Reason: Unreadable, Resource: e.Resource}, false
-		case !old.known && !old.blank:
-			whole = false
-		case len(old.words) > 0 || old.blank: // Another may only be waiting for its key.
-			known.add(old.version, old.text)
-			known.most[old.sum] = 1
 		}
+		whole = whole && (old.known || old.blank)
+		adder.take(old)
 		switch words := added.returnedFrom(old.text); {
 		case words == "" && !added.hasDetailOf(old.text) || !counts(old.text):
 		case s.savedOver(e, old.version):

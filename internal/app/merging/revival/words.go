@@ -266,15 +266,28 @@ func (t text) count(wanted func(word string) bool) tally {
 // surplus returns the words that a text has more often than another.
 func (t text) surplus(other text) map[string]bool {
 	counts, more := map[string]int{}, map[string]bool{}
-	for _, word := range other.words {
+	start, end := sharedEnds(t.words, other.words)
+	for _, word := range other.words[start : len(other.words)-end] {
 		counts[word]++
 	}
-	for _, word := range t.words {
+	for _, word := range t.words[start : len(t.words)-end] {
 		if counts[word]--; counts[word] < 0 {
 			more[word] = true
 		}
 	}
 	return more
+}
+
+// sharedEnds counts the words that two texts both start with, and those of the rest that they both end with.
+func sharedEnds(a, b []string) (start, end int) {
+	shorter := min(len(a), len(b))
+	for start < shorter && a[start] == b[start] {
+		start++
+	}
+	for start+end < shorter && a[len(a)-1-end] == b[len(b)-1-end] {
+		end++
+	}
+	return start, end
 }
 
 // inserted returns the words that a text has where another has not, though that may have as many elsewhere.

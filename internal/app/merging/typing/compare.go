@@ -40,7 +40,22 @@ func (s *Story) moves(side, other *version) bool {
 	}
 	before, errBefore := s.textOf(base)
 	now, errNow := s.textOf(side)
-	return errBefore == nil && errNow == nil && confined.Moves(context.Background(), s.Current.Path, before, now)
+	if errBefore != nil || errNow != nil || !confined.Moves(context.Background(), s.Current.Path, before, now) {
+		return false
+	}
+	shared, several := s.combinedBases(side, other)
+	return !several || confined.Moves(context.Background(), s.Current.Path, shared, now)
+}
+
+// combinedBases returns the text of all the typing that two versions share, if no one version has that.
+// Each of their bases then lacks some keys that both have, and the words that those form with its own. It is costly, so it only confirms a finding.
+func (s *Story) combinedBases(a, b *version) (text []byte, ok bool) {
+	bases := s.basesOf(a, b)
+	if len(bases) < 2 || !s.shareOrigin(bases) {
+		return nil, false
+	}
+	text, ok, _ = s.combined(context.Background(), bases) // Without it, the finding stands.
+	return text, ok
 }
 
 // strays reports whether two versions were typed apart, at places where one's words could land in the other's paragraph.
@@ -53,7 +68,7 @@ func (s *Story) basesOf(a, b *version) []*version {
 	return s.find(s.history.Bases([]item.ID{a.ID}, []item.ID{b.ID}))
 }
 
-// revives reports whether two versions were typed apart, and one has added a word that the other cut.
+// revives reports whether two versions were typed apart, and one has added a word that the other cut, or a name that may stand for one.
 func (s *Story) revives(a, b *version) bool {
 	return s.mayBeApart(a, b) && (s.addsCutOf(a, b) || s.addsCutOf(b, a))
 }
@@ -69,7 +84,18 @@ func (s *Story) addsCutOf(side, cutter *version) bool {
 		bases = append(bases, string(text))
 	}
 	now, _ := s.textOf(side)
-	return cuts.AddedTo(string(now), bases...)
+	kept, _ := s.textOf(cutter)
+	adds := func(bases ...string) bool {
+		return cuts.AddedTo(string(now), string(kept), bases...) || slices.ContainsFunc(bases, func(base string) bool {
+			brought, _ := merge.NewNames(base, string(kept), string(now))
+			return len(brought) > 0
+		})
+	}
+	if !adds(bases...) {
+		return false
+	}
+	shared, several := s.combinedBases(side, cutter)
+	return !several || adds(string(shared))
 }
 
 // mayBeApart reports whether either of two versions has typing that the other's author may not have seen in time.

@@ -107,3 +107,13 @@ func TestTwoAcceptancesAreTypingTogetherUnlessTheyShareAPassage(t *testing.T) {
 		})
 	}
 }
+
+func TestEditorsLeaveANewNameThatCrossedARedactionToTheMerge(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "We met Robert.\n\nNotes: \n")
+	start := d.open()
+	d.typeOn(start, "We met a clerk.\n\nNotes: \n")
+	if got := d.catchUp(d.typeOn(start, "We met Robert.\n\nNotes: ask Bob again\n")); len(got.Base) != 1 {
+		t.Fatal("the editor is told to combine the two")
+	}
+}

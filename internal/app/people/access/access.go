@@ -56,6 +56,9 @@ type Service struct {
 	// Guests lists those who have been given the one document that a target names.
 	Guests func(target string) []schema.Access
 
+	// Lifts returns the number of a person's last suspension on the list of members, and refuses someone who is suspended now.
+	Lifts func(context.Context, identity.PersonID) (uint64, error)
+
 	// horizons keeps two grants from drawing one scope's horizon at once.
 	horizons await.Locks[authority.ScopeID]
 }

@@ -58,6 +58,9 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, o *grantin
 		if card, err = s.resolveGrantee(req); err == nil && (terms.Level > authority.Hold || card.Address == "") {
 			err = mayEnter(scope.Space, card.Person)
 		}
+		if err == nil && terms.Level > authority.Hold {
+			terms.Lifts, err = s.LiftsIn(ctx, scope.Space, card.Person, false)
+		}
 		terms.To.Person, out.Person = card.Person, card.Person.String()
 	}
 	if err != nil {
@@ -106,6 +109,8 @@ type granting struct {
 	replaces bool
 	// offer is the invitation that it is for, or nil.
 	offer *Offer
+	// check is as in [Pass].
+	check func(*authority.Graph) error
 	// grant and cuts are set once the records are built.
 	grant authority.RecordID
 	cuts  []*authority.Record
@@ -113,6 +118,11 @@ type granting struct {
 
 // records builds the grant, to the person on a card if there is one.
 func (o *granting) records(g *authority.Graph, signer *identity.Device, card *identity.Card) (records []*authority.Record, err error) {
+	if o.check != nil {
+		if err := o.check(g); err != nil {
+			return nil, err
+		}
+	}
 	if o.offer != nil {
 		if err := o.offer.check(g, signer, o.terms); err != nil {
 			return nil, err

@@ -84,7 +84,7 @@ func (s *Service) ReviewLateCut(ctx context.Context, req schema.LateCutReview) (
 		return schema.ReviewedCut{}, err
 	}
 	if level, _ := s.Catalog.LevelIn(catalog.RootOf(space)); level != authority.Admin {
-		return schema.ReviewedCut{}, schema.Errorf(schema.CodeForbidden, "only an admin of the space reviews late cuts").WithHint("`harborline who SPACE` lists them")
+		return schema.ReviewedCut{}, schema.Errorf(schema.CodeForbidden, "only an admin of the space reviews late revocations").WithHint("`harborline who SPACE` lists them")
 	}
 	cut, id, err := s.resolveLateCut(space, req.Record)
 	if err != nil {
@@ -119,8 +119,8 @@ func (s *Service) resolveLateCut(space authority.SpaceID, text string) (schema.L
 		return len(prefix) < input.MinIDPrefix || !strings.HasPrefix(cut.Record, prefix)
 	})
 	if len(cuts) != 1 {
-		return schema.LateCut{}, authority.RecordID{}, schema.Errorf(schema.CodeNotFound, "%q is not one late cut that waits for review", input.Clip(text)).
-			WithHint("`harborline late list SPACE` has their IDs")
+		return schema.LateCut{}, authority.RecordID{}, schema.Errorf(schema.CodeNotFound, "%q is not one late revocation that waits for review", input.Clip(text)).
+			WithHint("`harborline inbox late list SPACE` has their IDs")
 	}
 	id, err := authority.ParseRecordID(cuts[0].Record)
 	return cuts[0], id, err
@@ -132,7 +132,7 @@ func (s *Service) acceptLateCut(ctx context.Context, space authority.SpaceID, id
 	err := s.Ledger.Change(space, func(g *authority.Graph) (_ []*authority.Record, err error) {
 		var skipped []authority.RecordID
 		if agreement, skipped, err = g.AgreeToLateCuts(s.Device, id); err == nil && len(agreement) == 0 {
-			err = schema.Errorf(schema.CodeForbidden, "only an owner can agree to this cut").WithHint("`harborline who SPACE` lists the owners")
+			err = schema.Errorf(schema.CodeForbidden, "only an owner can agree to this revocation").WithHint("`harborline who SPACE` lists the owners")
 		}
 		out.Skipped = apitypes.IDs(skipped)
 		return agreement, err
@@ -198,7 +198,7 @@ func (s *Service) Reissue(ctx context.Context, req schema.ReissueRequest) (schem
 	err = s.Ledger.ChangeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) {
 		lost := s.lostBy(g, req.Cut)
 		if len(lost) == 0 && req.Cut != "" {
-			return nil, schema.Errorf(schema.CodeNotFound, "%q is not a late cut that still costs anyone access", input.Clip(req.Cut))
+			return nil, schema.Errorf(schema.CodeNotFound, "%q is not a late revocation that still costs anyone access", input.Clip(req.Cut))
 		}
 		records, skipped, err := g.Reissue(s.Device, lost)
 		out.Skipped = apitypes.IDs(skipped)

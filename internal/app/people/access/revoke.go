@@ -367,5 +367,5 @@ func stillHasAccess(name string, out schema.Revocation) error {
 	for i := range cutters {
 		cutters[i] = out.Names.Of(route.CutBy[i])
 	}
-	return err.WithHint("that route can be cut by %s", strings.Join(cutters, ", "))
+	return err.WithHint("that route can be revoked by %s", strings.Join(cutters, ", "))
 }

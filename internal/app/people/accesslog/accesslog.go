@@ -194,20 +194,23 @@ func (q question) describe(g *authority.Graph, m *moment, before []authority.Cha
 	switch m.Kind() {
 	case authority.KindGrant:
 		grant, _ := g.Describe(m.ID())
-		change.Person, change.Text = apitypes.ID(grant.To.Person), grant.Text(words)
+		change.Person, change.Text = apitypes.ID(grant.To.Person), tell(grant, words)
 	case authority.KindRevoke:
 		grant, _ := g.Describe(m.Target())
-		change.Person, change.Text = apitypes.ID(grant.To.Person), fmt.Sprintf("%s revoked this: %s", words.Person(signer), grant.Text(words))
+		change.Person, change.Text = apitypes.ID(grant.To.Person), fmt.Sprintf("%s revoked this: %s", words.Person(signer), tell(grant, words))
 		if via := g.Record(m.Via()); via != nil && via.Level() == authority.Hold {
-			change.Text = "A host ended this grant: " + grant.Text(words)
+			change.Text = "A host ended this grant: " + tell(grant, words)
 		} else if m.expiry {
-			change.By, change.Text = "", "This grant reached its end: "+grant.Text(words)
+			change.By, change.Text = "", "This grant reached its end: "+tell(grant, words)
 		}
 		if rest, stands := standingBeside(g, grant); stands && !m.void {
-			change.Text += ". This still stood: " + rest.Text(words)
+			change.Text += ". This still stood: " + tell(rest, words)
 		}
 	case authority.KindRemove:
 		change.Person, change.Text = m.Person().String(), fmt.Sprintf("%s removed %s from %s", words.Person(signer), words.Person(m.Person()), words.Scope(m.Scope()))
+		if m.Suspension() != nil {
+			change.By, change.Text = "", "The keepers of the list of members suspended "+words.Person(m.Person())
+		}
 	case authority.KindRetire:
 		change.Person, change.Text = m.Chain().Person().String(), fmt.Sprintf("The device %.8s of %s was locked out", m.Chain().Device(), words.Person(m.Chain().Person()))
 	default:
@@ -217,6 +220,14 @@ func (q question) describe(g *authority.Graph, m *moment, before []authority.Cha
 		change.Text = "This came too late, and had no effect: " + change.Text
 	}
 	return change
+}
+
+// tell puts a grant in a clause. The level of a host, "hold", means nothing to a reporter.
+func tell(grant authority.Grant, words authority.Names) string {
+	if grant.Level == authority.Hold && grant.To.Scope == (authority.ScopeID{}) && grant.Until == 0 && !grant.CanShare {
+		return fmt.Sprintf("%s let %s store %s, without reading it", words.Person(grant.By), words.Person(grant.To.Person), words.Scope(grant.Scope))
+	}
+	return grant.Text(words)
 }
 
 // standingBeside returns the latest live grant that someone has on the scope of one that has ended, or on a fellow group, as a guest's new share is.

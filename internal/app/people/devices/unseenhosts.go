@@ -95,8 +95,10 @@ func (s *Service) seekUnseenHosts(ctx context.Context, recovery *identity.Recove
 
 // KeepSeekingHosts finishes the retirements that were put off. It returns when ctx ends.
 func (s *Service) KeepSeekingHosts(ctx context.Context, every time.Duration) {
-	for await.Sleep(ctx, onlineEvery) == nil {
-		if len(s.Node.Cuts.StillPutOff()) > 0 && s.Mesh.Status().Attached && s.seekUnseenHosts(ctx, nil) {
+	for pause := onlineEvery; await.Beat(ctx, pause) == nil; {
+		if pause = onlineEvery; len(s.Node.Cuts.StillPutOff()) == 0 {
+			pause = putOffEvery
+		} else if s.Mesh.Status().Attached && s.seekUnseenHosts(ctx, nil) {
 			_ = await.Sleep(ctx, every) // The loop ends with ctx.
 		}
 	}

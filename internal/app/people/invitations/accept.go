@@ -57,6 +57,9 @@ func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Jo
 	case schema.InvitationWaiting:
 		return schema.Joined{Waiting: true}, ctx.Err()
 	case schema.InvitationAdmitted:
+		if i.Member {
+			return schema.Joined{Cooperative: i.Cooperative}, nil
+		}
 		link, _ := s.Joined.Lookup(i.Space)
 		link.Space, link.Grant = i.Space, i.Grant
 		return s.Joining.JoinSpace(ctx, link, req, !earlier)
@@ -182,6 +185,11 @@ func (s *Service) ReceiveVerdict(notice mesh.Notice) error {
 		level, _ := input.ParseLevel(a.Level) // it is only shown
 		i.State, i.Name, i.Level = schema.InvitationAdmitted, name, apitypes.Level(level)
 		i.Space, i.Scope, i.Grant = a.Link.Space, a.Scope, a.Link.Grant
+	} else if e := v.Enlisted; e != nil && e.Card.Person == i.Person && !i.Source {
+		var err error
+		if i, err = s.enlisted(i, e); err != nil {
+			return err
+		}
 	} else if slices.Contains(refusals, v.State) {
 		i.State = v.State
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/local/apitypes"
 	"harborline/internal/app/local/input"
 	"harborline/internal/app/local/links"
 	"harborline/internal/authority"
@@ -37,6 +36,7 @@ type verdict struct {
 	ID       ID                     `cbor:"1,keyasint"`
 	State    schema.InvitationState `cbor:"2,keyasint"`
 	Admitted *admission             `cbor:"3,keyasint,omitempty"`
+	Enlisted *enlistment            `cbor:"4,keyasint,omitempty"`
 }
 
 type admission struct {
@@ -78,7 +78,9 @@ func (s *Service) ReceiveAcceptance(notice mesh.Notice) error {
 			i.State, i.Person = schema.InvitationWaiting, person
 		}
 	})
-	if err == nil && i.State == schema.InvitationWaiting && i.Person == person {
+	if err == nil && i.Member && i.Person == person {
+		return s.enlist(id, i, card)
+	} else if err == nil && i.State == schema.InvitationWaiting && i.Person == person {
 		i, err = s.admit(id, i, card, input.NameOrNothing(a.Name))
 	}
 	if err != nil {
@@ -101,7 +103,7 @@ func (s *Service) admit(id ID, i Invitation, card identity.Card, claimed string)
 	} else {
 		err = s.Node.Sync(s.Life.Ctx) // An earlier try may have left its grant in memory.
 	}
-	if err != nil && !slices.Contains([]schema.Code{schema.CodeForbidden, schema.CodeNotFound, schema.CodeInvalid}, apitypes.Error(err).Code) {
+	if err != nil && !IsFinal(err) {
 		return i, err
 	}
 	switch i = s.asItStands(id, i); {
@@ -156,5 +158,5 @@ func (s *Service) judge(id ID, i Invitation, asker identity.PersonID) verdict {
 		link = s.Reach.LinkTo(i.Space)
 	}
 	link.Grant = i.Grant
-	return verdict{id, i.State, &admission{Link: link, Scope: i.Scope, Level: i.Level, Card: s.Self.Card(), Name: s.Home.Settings.Get().Name}}
+	return verdict{ID: id, State: i.State, Admitted: &admission{Link: link, Scope: i.Scope, Level: i.Level, Card: s.Self.Card(), Name: s.Home.Settings.Get().Name}}
 }

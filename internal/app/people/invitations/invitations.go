@@ -57,6 +57,11 @@ type Service struct {
 	// IsOwnAlias reports whether a person is one of this identity's aliases.
 	IsOwnAlias func(person identity.PersonID) bool
 
+	// Enlist puts someone who has accepted an invitation on the list of members, and returns what Welcomed takes on their device.
+	// Welcomed returns the list's name.
+	Enlist   func(ctx context.Context, i Invitation, card identity.Card) ([]byte, error)
+	Welcomed func(welcome []byte) (string, error)
+
 	Table home.Table[ID, Invitation]
 	// attachedAt is the time of the last review, if a home peer was attached then.
 	attachedAt time.Time
@@ -74,6 +79,10 @@ type Invitation struct {
 	Level     schema.Level           `json:"level,omitempty"`
 	CanShare  bool                   `json:"can_share,omitempty"`
 	NoHistory bool                   `json:"no_history,omitempty"`
+	// Member marks one to the list of members, and to some Teams, in place of a space. Once it is accepted, Cooperative is the list's name.
+	Member      bool                `json:"member,omitempty"`
+	Teams       []authority.SpaceID `json:"teams,omitempty"`
+	Cooperative string              `json:"cooperative,omitempty"`
 	// Until is when the access that it gives ends.
 	Until time.Time `json:"until,omitzero"`
 	// Person and Name are the other side. Device is the inviter's, which alone may answer.
@@ -157,12 +166,49 @@ func (s *Service) NewTicket(lifetime schema.Duration) (ticket, error) {
 }
 
 // Issue durably opens an invitation, and describes it with its link.
-func (s *Service) Issue(t ticket, offer Invitation, image bool) (out schema.Invitation, err error) {
-	t.Source, offer.State, offer.Expires, offer.Store = offer.Source, schema.InvitationOpen, t.Expiry(), s.storeName()
-	if err := s.Node.Graph(offer.Space, func(g *authority.Graph) { offer.Seen = g.Heads() }); err != nil {
+func (s *Service) Issue(t ticket, offer Invitation, image bool) (schema.Invitation, error) {
+	out, err := s.prepare(t, &offer, image)
+	if err == nil {
+		err = s.addInvitation(t.Secret.id(), offer)
+	}
+	if err != nil {
 		return schema.Invitation{}, err
 	}
-	out = s.describeInvitation(t.Secret.id(), offer)
+	return out, nil
+}
+
+// IssueAll is Issue for many, with one write to the disk. It opens all of them or none.
+func (s *Service) IssueAll(lifetime schema.Duration, offers []Invitation) ([]schema.Invitation, error) {
+	out, added := make([]schema.Invitation, len(offers)), map[ID]Invitation{}
+	for i, offer := range offers {
+		t, err := s.NewTicket(lifetime)
+		if err == nil {
+			out[i], err = s.prepare(t, &offer, false)
+		}
+		if err != nil {
+			return nil, err
+		}
+		added[t.Secret.id()] = offer
+	}
+	if err := s.addInvitations(added); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// prepare completes an offer, and describes it with its link.
+func (s *Service) prepare(t ticket, offer *Invitation, image bool) (out schema.Invitation, err error) {
+	t.Source, offer.State, offer.Expires, offer.Store = offer.Source, schema.InvitationOpen, t.Expiry(), s.storeName()
+	spaces := offer.Teams
+	if !offer.Member {
+		spaces = []authority.SpaceID{offer.Space}
+	}
+	for _, space := range spaces {
+		if err := s.Node.Graph(space, func(g *authority.Graph) { offer.Seen = append(offer.Seen, g.Heads()...) }); err != nil {
+			return schema.Invitation{}, err
+		}
+	}
+	out = s.describeInvitation(t.Secret.id(), *offer)
 	if out.Link = t.String(); !offer.Source {
 		out.PhoneLink = links.ForPhone(s.Home.Settings.Get().PhoneApp, out.Link)
 	}
@@ -171,26 +217,29 @@ func (s *Service) Issue(t ticket, offer Invitation, image bool) (out schema.Invi
 			return schema.Invitation{}, err
 		}
 	}
-	if err := s.addInvitation(t.Secret.id(), offer); err != nil {
-		return schema.Invitation{}, err
-	}
 	return out, nil
 }
 
-// addInvitation also forgets those that nobody can still ask about. A source's
-// stays, as the record of who is in that space.
 func (s *Service) addInvitation(id ID, added Invitation) error {
+	return s.addInvitations(map[ID]Invitation{id: added})
+}
+
+// addInvitations also forgets those that nobody can still ask about. A source's
+// stays, as the record of who is in that space.
+func (s *Service) addInvitations(added map[ID]Invitation) error {
 	return s.Table.Edit(func(all map[ID]Invitation) error {
 		maps.DeleteFunc(all, func(_ ID, old Invitation) bool {
 			unsettled := old.State == schema.InvitationOpen || old.State == schema.InvitationWaiting // It may be only this clock that says so.
-			return time.Since(old.Expires) > invitationMemory && (!old.Source || old.State != schema.InvitationAdmitted) && (!unsettled || len(all) >= maxInvitations)
+			return time.Since(old.Expires) > invitationMemory && (!old.Source || old.State != schema.InvitationAdmitted) && (!unsettled || len(all)+len(added) > maxInvitations)
 		})
-		if len(all) >= maxInvitations {
-			return schema.Errorf(schema.CodeTooLarge, "this device has %d recent invitations, which is the most", len(all)).
+		if len(all)+len(added) > maxInvitations {
+			return schema.Errorf(schema.CodeTooLarge, "this device has %d recent invitations, and %d is the most", len(all), maxInvitations).
 				WithHint("ask for their cards and use `harborline grant`")
 		}
-		if _, known := all[id]; !known {
-			all[id] = added
+		for id, one := range added {
+			if _, known := all[id]; !known {
+				all[id] = one
+			}
 		}
 		return nil
 	})
@@ -211,7 +260,7 @@ func (s *Service) editInvitation(id ID, change func(*Invitation)) (edited Invita
 
 func (s *Service) describeInvitation(id ID, i Invitation) schema.Invitation {
 	out := schema.Invitation{
-		ID: string(id), State: i.State, Expires: i.Expires, Received: i.Received, Source: i.Source,
+		ID: string(id), State: i.State, Expires: i.Expires, Received: i.Received, Source: i.Source, Member: i.Member,
 		Space: apitypes.ID(i.Space), Level: i.Level, Until: i.Until, Person: apitypes.ID(i.Person), Name: i.Name,
 	}
 	if out.Space != "" {
@@ -254,6 +303,9 @@ func (s *Service) Withdraw(ctx context.Context, req schema.InvitationRequest) (s
 	if err == nil && (i.State == schema.InvitationAdmitted || i.State == schema.InvitationWaiting) {
 		err = schema.Errorf(schema.CodeConflict, "the invitation has been used already").
 			WithHint("remove that person with `harborline revoke %s %s`", i.Person, i.Scope)
+		if i.Member {
+			err = apitypes.Error(err).WithHint("remove that person with `harborline offboard %s`", i.Person)
+		}
 	}
 	return s.describeInvitation(id, i), err
 }

@@ -109,15 +109,7 @@ type offer struct {
 func (s *Service) fetchPublic(ctx context.Context, link links.Public, old followed) (followed, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // closes every connection
-	all, failure := s.askHosts(ctx, link, old)
-	offers := old.agreed(all)
-	for tries := 1; len(all) > 0 && (len(offers) == 0 || offers[0].edition != all[0].edition) && tries < maxFollowTries && await.Sleep(ctx, spreadWait) == nil; tries++ {
-		all, failure = s.askHosts(ctx, link, old)
-		offers = old.agreed(all)
-	}
-	if len(all) > 0 {
-		failure = errDisputed
-	}
+	offers, failure := s.agreedOffers(ctx, link, old)
 	for _, o := range offers {
 		e := o.edition
 		next, ok := old.after(offers)
@@ -133,6 +125,20 @@ func (s *Service) fetchPublic(ctx context.Context, link links.Public, old follow
 		}
 	}
 	return followed{}, failure
+}
+
+// agreedOffers returns those of the version to take, and why there may be none. Their connections last until ctx ends.
+func (s *Service) agreedOffers(ctx context.Context, link links.Public, old followed) ([]offer, error) {
+	all, failure := s.askHosts(ctx, link, old)
+	offers := old.agreed(all)
+	for tries := 1; len(all) > 0 && (len(offers) == 0 || offers[0].edition != all[0].edition) && tries < maxFollowTries && await.Sleep(ctx, spreadWait) == nil; tries++ {
+		all, failure = s.askHosts(ctx, link, old)
+		offers = old.agreed(all)
+	}
+	if len(all) > 0 {
+		failure = errDisputed
+	}
+	return offers, failure
 }
 
 var errDisputed = errors.New("they do not agree on its text")
@@ -191,3 +197,5 @@ func (o offer) Read(b []byte) (int, error) {
 	}
 	return o.edition.Read(b)
 }
+
+func (o offer) Seek(offset int64, whence int) (int64, error) { return o.edition.Seek(offset, whence) }

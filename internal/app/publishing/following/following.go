@@ -37,6 +37,7 @@ type Service struct {
 	started    atomic.Bool
 	kept       kept
 	refreshing await.Locks[item.ResourceID]
+	visits     visits
 }
 
 // kept is the public documents that this peer keeps copies of.

@@ -18,7 +18,12 @@ const (
 	// spreadWait is how long a version that few hosts have gets to reach the others, before they are asked again.
 	spreadWait = 250 * time.Millisecond
 	// slowHostGrace is how long the other hosts get once two have answered, or one has no news.
-	slowHostGrace   = 500 * time.Millisecond
+	slowHostGrace = 500 * time.Millisecond
+	// The cooperative's gateway remembers the hosts of maxSightings documents. It begins visitSearches searches a second, or
+	// visitSearchBurst at once, and none for a document that it knows within visitSearchPause.
+	maxSightings, visitSearches, visitSearchBurst = 1 << 16, 1, 20
+	visitSearchPause                              = 5 * time.Second
+
 	publicProofWait = 10 * time.Second
 	publicPieceWait = 30 * time.Second
 )

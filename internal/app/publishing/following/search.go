@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/app/local/links"
+	"harborline/internal/net/mesh"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 )
@@ -38,9 +39,16 @@ func (s *Service) searchIsDue(resource item.ResourceID) bool {
 }
 
 // findHosts returns the community peers that serve a document. The others learn only the prefix of its ID.
-func (s *Service) findHosts(ctx context.Context, resource item.ResourceID) (found []links.Host) {
-	for key, shown := range s.Mesh.AskForPublic(ctx, gate.Prefix(resource[:])) {
-		if address, _ := s.Mesh.Address(key); links.IsDialable(address) && slices.Contains(shown, gate.FingerprintOf(resource, key)) {
+func (s *Service) findHosts(ctx context.Context, resource item.ResourceID) []links.Host {
+	return s.hostsIn(s.Mesh.AskForPublic(ctx, gate.Prefix(resource[:])), resource)
+}
+
+// hostsIn returns the peers whose answers to a search have a document.
+func (s *Service) hostsIn(answers mesh.Fingerprints, resource item.ResourceID) (found []links.Host) {
+	for key, shown := range answers {
+		if len(shown) == 0 || !slices.Contains(shown, gate.FingerprintOf(resource, key)) {
+			continue
+		} else if address, _ := s.Mesh.Address(key); links.IsDialable(address) {
 			found = append(found, links.Host{Key: key, Address: address})
 		}
 	}

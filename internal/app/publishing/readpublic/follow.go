@@ -47,6 +47,9 @@ func Ask(port *gate.Port, resource item.ResourceID, have item.ID) (*Edition, err
 // Read streams the content. It never returns a byte that the publisher did not sign.
 func (e *Edition) Read(p []byte) (int, error) { return e.reader.Read(p) }
 
+// Seek moves to where the next Read begins.
+func (e *Edition) Seek(offset int64, whence int) (int64, error) { return e.reader.Seek(offset, whence) }
+
 func (e *Edition) ask() (document.Publication, error) {
 	e.question.Request++
 	e.port.Offer(0, &e.question)

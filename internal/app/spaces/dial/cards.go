@@ -79,7 +79,7 @@ func (s *Service) RefreshCard(ctx context.Context, card identity.Card) (identity
 	go func() { // not a task of the peer's, which might never run and so never answer
 		ctx, cancel := s.Life.Bound(context.WithoutCancel(ctx), cardLookupTimeout)
 		defer cancel()
-		found, _ := s.Mesh.LookupCard(ctx, card.Person) // nothing found adds nothing
+		found, _ := s.Mesh.LookupAddressee(ctx, card.Person) // nothing found adds nothing
 		outcome <- card.Merge(found)
 	}()
 	select {

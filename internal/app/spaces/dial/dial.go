@@ -51,6 +51,7 @@ func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device iden
 		person, known = link.Member.Person, true
 		addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, link.Member.Addresses)))) // either may be the newer
 	}
+	addresses = s.withNearby(device, addresses)
 	if host || !known {
 		// The directory may just be out of date. Failing that, a person's device can be a host too.
 		if port, err := s.Dialer.Listed(ctx, device); !errors.Is(err, mesh.ErrNoAddress) {
@@ -61,6 +62,16 @@ func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device iden
 		return nil, mesh.ErrNoAddress
 	}
 	return s.dialMember(ctx, person, device, addresses, s.Mesh.Status().Attached) // or else home peers are out of reach, or overloaded
+}
+
+// withNearby adds where a device has been found to where it said that it was.
+func (s *Service) withNearby(device identity.DeviceID, addresses []string) []string {
+	for _, address := range s.Nearby(device) {
+		if !slices.Contains(addresses, address) {
+			addresses = append(slices.Clip(addresses), address)
+		}
+	}
+	return addresses
 }
 
 // DialDirectly connects to a member at the addresses that it announced.

@@ -38,6 +38,8 @@ type Service struct {
 	Circle func() mesh.Circle
 	// DialObstacle is [wire.Endpoint.Obstacle].
 	DialObstacle func() error
+	// Nearby returns where a beacon or a code has found a colleague's device.
+	Nearby func(identity.DeviceID) []string
 
 	hosts      outages
 	colleagues redials

@@ -10,6 +10,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/net/release"
 	"harborline/schema"
 )
 
@@ -25,6 +26,8 @@ type mismatch struct {
 	// address is where this peer dialled it. It is empty if the other called, or was reached through a splice.
 	address string
 	at      time.Time
+	// later is set if this peer is the older side.
+	later bool
 }
 
 // note reports whether it is the only one.
@@ -66,17 +69,30 @@ func (ms *mismatches) recent() (addresses []string, unaddressed int) {
 
 // NoteMismatch remembers that a handshake met another version of the protocol. The address is empty unless this peer dialled it.
 // Anyone can call under a new key, so one without an address counts only if some space here knows it.
-func (s *Service) NoteMismatch(device identity.DeviceID, address string) {
+func (s *Service) NoteMismatch(device identity.DeviceID, address string, theirs release.Info) {
 	if address == "" && s.Catalog.SpaceShared(device) == (authority.SpaceID{}) {
 		return
 	}
-	if s.mismatches.note(device, mismatch{address, time.Now()}) {
+	if s.mismatches.note(device, mismatch{address, time.Now(), theirs.Writes > release.Reads}) {
 		s.Log.Warn("a peer speaks another version of the protocol: " + upgradeHint)
 	}
 }
 
 // NoteMatch forgets the mismatch of a peer that now speaks this version, whichever side dialled.
 func (s *Service) NoteMatch(device identity.DeviceID) { s.mismatches.forget(device) }
+
+// Outdated says so if this release was lately too old for another peer.
+func (s *Service) Outdated() []string {
+	ms := &s.mismatches
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	for _, m := range ms.byPeer {
+		if m.later && time.Since(m.at) <= mismatchMemory {
+			return []string{"some peers are two or more releases ahead, and no longer connect to it"}
+		}
+	}
+	return nil
+}
 
 // VersionProblems has a line for the peers of another version that were dialled, and one that counts the devices besides those.
 func (s *Service) VersionProblems() (lines []string) {

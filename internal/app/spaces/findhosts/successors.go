@@ -64,7 +64,7 @@ type search struct {
 
 // Run looks until ctx ends.
 func (f *Finder) Run(ctx context.Context) {
-	for await.Sleep(ctx, f.Every) == nil {
+	for await.Beat(ctx, f.Every) == nil {
 		f.look(ctx)
 	}
 }

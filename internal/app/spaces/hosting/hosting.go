@@ -168,9 +168,15 @@ func (s *Service) Add(ctx context.Context, req schema.HostRequest) ([]schema.Hos
 	if err != nil {
 		return nil, err
 	}
+	var refusing []identity.DeviceID
+	if owners, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]identity.PersonID, error) { return slices.Clone(g.Owners()), nil }); slices.Contains(owners, s.Device.Person()) {
+		refusing = s.Ask(ctx, space, owners, card)
+	}
 	var added []authority.RecordID
+	var first bool
 	err = s.Ledger.ChangeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) {
 		records, err := s.HostRecords(g, card)
+		first = len(g.Hosts()) == 0
 		for _, r := range records {
 			added = append(added, r.ID())
 		}
@@ -181,6 +187,12 @@ func (s *Service) Add(ctx context.Context, req schema.HostRequest) ([]schema.Hos
 		defer cancel()
 		_, _ = s.Node.Cuts.AwaitConfirmed(ctx, space, added...) // The list says whether it is still joining.
 		err = s.checkCanSeat(space, card)
+	}
+	if !apitypes.Failed(err) {
+		err = cmp.Or(s.CheckTaken(ctx, space, refusing), err)
+	}
+	if err == nil && first {
+		err = s.awaitListed(ctx, space)
 	}
 	return s.hostsAfter(space, err)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/local/apitypes"
 	"harborline/internal/app/local/contacts"
 	"harborline/internal/app/local/home"
 	"harborline/internal/app/local/lifetime"
@@ -52,6 +53,9 @@ type Service struct {
 
 	// AwaitsVerdictFrom reports whether this device has accepted a person's invitation.
 	AwaitsVerdictFrom func(person identity.PersonID) bool
+	// OwnListing returns what shows this person to be on the list of members, and Vouches checks another's.
+	OwnListing func() []byte
+	Vouches    func(person identity.PersonID, listing []byte) bool
 	// Holder returns the one that acts in a space, which for a source's space is that of an alias.
 	Holder func(space authority.SpaceID) *Service
 	// IsAliasSpace reports whether a space belongs to one of this identity's aliases.
@@ -179,6 +183,9 @@ func (s *Service) awaitSpace(ctx context.Context, link links.Link, timeout time.
 	ctx, cancel := s.Life.Bound(ctx, timeout)
 	defer cancel()
 	for pause := time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 20*time.Millisecond) {
+		if s.Node.Parked(space) {
+			return apitypes.Error(replicate.ErrParked).WithHint("this peer joins it by itself after the upgrade")
+		}
 		granted, membership := s.Catalog.HoldsGrant(space, link.Grant), s.Catalog.Membership(space)
 		if granted && link.Grant != nil && membership == authority.Former && !s.Catalog.PersonHasAccess(space) {
 			break // the link's grant has been cut

@@ -26,6 +26,8 @@ type grantNotice struct {
 	Link      links.Link `cbor:"1,keyasint" json:"link"`
 	FromName  string     `cbor:"2,keyasint,omitempty" json:"from_name,omitempty"`
 	SpaceName string     `cbor:"3,keyasint,omitempty" json:"space_name,omitempty"`
+	// Listing shows that the sender is a member.
+	Listing []byte `cbor:"4,keyasint,omitempty" json:"listing,omitempty"`
 }
 
 // PendingNotice is a stranger's grant that waits for consent.
@@ -47,7 +49,7 @@ func (s *Service) NotifyGrant(to identity.Card, space authority.SpaceID) error {
 	link := s.Reach.LinkTo(space)
 	link.Grant = s.latestGrant(space, to.Person)
 	return s.Mesh.NotifyPerson(to, GrantNoticeKind, codec.Marshal(grantNotice{
-		Link: link, FromName: s.Home.Settings.Get().Name, SpaceName: s.Catalog.ScopeNames(space)[space.Root()],
+		Link: link, FromName: s.Home.Settings.Get().Name, SpaceName: s.Catalog.ScopeNames(space)[space.Root()], Listing: s.OwnListing(),
 	}))
 }
 
@@ -83,7 +85,7 @@ func (s *Service) ReceiveGrantNotice(received mesh.Notice) error {
 		return nil
 	}
 	notice := PendingNotice{From: received.From.Person(), Again: received.Again, grantNotice: payload}
-	if !notice.Again && s.followsAtOnce(notice.From) {
+	if !notice.Again && s.followsAtOnce(notice) {
 		if err := s.Follow(notice.Link); err != nil {
 			return err
 		}
@@ -142,16 +144,17 @@ func (s *Service) hasAnswered(link links.Link) (answered bool) {
 
 // followsAtOnce reports whether a person's grants need no consent. Following
 // one dials the addresses in it, which tells their owners where this device is.
-func (s *Service) followsAtOnce(from identity.PersonID) bool {
+func (s *Service) followsAtOnce(notice PendingNotice) bool {
+	from := notice.From
 	_, isContact := s.Contacts.Table.Lookup(from)
-	return isContact || s.AwaitsVerdictFrom(from) || from == s.Device.Person() || s.Home.Settings.Get().FollowStrangers
+	return isContact || s.AwaitsVerdictFrom(from) || from == s.Device.Person() || s.Home.Settings.Get().FollowStrangers || s.Vouches(from, notice.Listing)
 }
 
 // ReviewNotices settles the pending notices that no longer need consent.
 func (s *Service) ReviewNotices() error {
 	for id, notice := range s.Pending.Get() {
 		if s.Catalog.Membership(notice.Link.Space) != authority.Member {
-			if notice.Again || !s.followsAtOnce(notice.From) {
+			if notice.Again || !s.followsAtOnce(notice) {
 				continue
 			}
 			if err := s.Follow(notice.Link); err != nil {

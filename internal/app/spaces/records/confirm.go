@@ -71,11 +71,14 @@ func (l *Ledger) confirm(ctx context.Context, in vault.Scope, w schema.Waiting, 
 	case err != nil:
 		return out, apitypes.DoneHere(err)
 	case reached.Void:
-		return out, schema.Errorf(schema.CodeForbidden, "it has no effect: your right to make it had already ended").WithHint("an admin of the space can accept it, with `harborline late`")
+		return out, schema.Errorf(schema.CodeForbidden, "it has no effect: your right to make it had already ended").WithHint("an admin of the space can accept it, with `harborline inbox late`")
 	case out.Confirmed || w.NoWait || out.Hosts == 0 && !l.othersHold(in):
 		return out, nil
 	}
-	if len(reached.Unheard) > 0 {
+	if reached.NeedsAdmin {
+		return out, schema.Errorf(schema.CodeTimeout, "not yet confirmed: the space's only host obeys it, but would forget it if it were restored from a backup").
+			WithHint("one admin's device has to reach the host once; it is waiting for %s", l.nameDevices(in.Space, reached.Unheard))
+	} else if len(reached.Unheard) > 0 {
 		return out, schema.Errorf(schema.CodeTimeout, "not yet confirmed: %s may not have heard that the space has hosts, or of its shorter lease, and could go on sending", l.nameDevices(in.Space, reached.Unheard)).
 			WithHint("each has to reach a host once; if one is lost, retire it, or remove its user and grant them access again")
 	}
@@ -91,7 +94,13 @@ func (l *Ledger) confirm(ctx context.Context, in vault.Scope, w schema.Waiting, 
 func (l *Ledger) describeConfirmation(space authority.SpaceID, reached replicate.Confirmation) schema.Confirmation {
 	out := schema.Confirmation{Confirmed: reached.Confirmed, Hosts: reached.Hosts, HeldBy: []schema.Holder{}}
 	var hosts []identity.DeviceID
-	_ = l.Node.Graph(space, func(g *authority.Graph) { hosts = slices.Concat(g.Hosts(), g.FormerHosts()) })
+	_ = l.Node.Graph(space, func(g *authority.Graph) {
+		const day = 24 * 60 * 60
+		if lease := g.Lease(); lease >= day && lease != authority.NoLease && len(g.Hosts()) > 0 {
+			out.LeaseDays = int((lease + day - 1) / day)
+		}
+		hosts = slices.Concat(g.Hosts(), g.FormerHosts())
+	})
 	var names schema.Names
 	personOf := l.Catalog.AuthorsIn(space)
 	for _, device := range reached.HeldBy {

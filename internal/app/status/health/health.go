@@ -43,7 +43,7 @@ func (m *Monitor) Own() schema.PeerHealth {
 	copies, uplink, network := m.Node.Copies(), m.Node.Uplink(), m.Mesh.Status()
 	h := schema.PeerHealth{
 		Version: m.Version, Spaces: copies.Hosted, ShortOfCopies: copies.Short, WithoutMajority: copies.WithoutMajority,
-		Released: copies.Released, Full: copies.Full, HandingOver: copies.HandingOver,
+		Released: copies.Released, Full: copies.Full, Parked: copies.Parked, HandingOver: copies.HandingOver,
 		SlowReceipts: m.slowReceipts.Load(), SlowUplink: m.slowUplink.Load(), Unreachable: network.Unreachable, BadCertificate: network.BadCertificate != nil,
 	}
 	if uplink.Capacity > 0 {
@@ -96,6 +96,8 @@ var conditions = [...]condition{
 		spaces(func(h schema.PeerHealth) int { return h.Released })},
 	{"spaces take no more writes here: the disk or a quota is full", "every space has room",
 		spaces(func(h schema.PeerHealth) int { return h.Full })},
+	{"spaces have started later rules, and are paused here: upgrade this peer", "no space is parked any more",
+		spaces(func(h schema.PeerHealth) int { return h.Parked })},
 	{"spaces have dismissed this peer and still need it: keep it on", "every space that dismissed this peer has been handed over",
 		spaces(func(h schema.PeerHealth) int { return h.HandingOver })},
 	{"the uplink is full", "the uplink has room",

@@ -34,7 +34,13 @@ func (n *Network) Describe() schema.Network {
 		case e.Down:
 			state = schema.PeerDown
 		}
-		out.Peers = append(out.Peers, schema.NetworkPeer{Device: e.Key.String(), Address: e.Address, State: state, Provider: string(e.Provider), Against: e.Against, GivenUpBy: e.GivenUpBy})
+		peer := schema.NetworkPeer{Device: e.Key.String(), Address: e.Address, State: state, Provider: string(e.Provider), Against: e.Against, GivenUpBy: e.GivenUpBy}
+		peer.Name, _ = cleanLabel("name", e.Name, mesh.MaxOperatorName) // What this peer would refuse is left out.
+		peer.Contact, _ = cleanLabel("contact", e.Contact, mesh.MaxOperatorContact)
+		if peer.Full = e.Full; n.Settings.Get().Community {
+			peer.Free = e.Free
+		}
+		out.Peers = append(out.Peers, peer)
 	}
 	for _, peer := range n.Mesh.Awaited() {
 		out.Peers = append(out.Peers, schema.NetworkPeer{Device: peer.Key.String(), Address: peer.Address, State: schema.PeerAdmitted})

@@ -14,7 +14,9 @@ import (
 	"harborline/internal/app/local/links"
 	"harborline/internal/app/local/upkeep"
 	"harborline/internal/app/spaces/dial"
+	"harborline/internal/app/spaces/hosting"
 	"harborline/internal/app/spaces/neighbours"
+	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -33,6 +35,10 @@ type Service struct {
 	Contacts   *contacts.Book
 	Reach      *dial.Service
 	Neighbours *neighbours.Service
+	Hosting    *hosting.Service
+
+	// dropping keeps the node in step with what the settings say is dropped.
+	dropping await.Mutex
 }
 
 // Settings returns the choices that can change while the peer runs.
@@ -56,6 +62,12 @@ func (s *Service) SetSettings(ctx context.Context, settings schema.Settings) (sc
 	}
 	if policy.Provider = string(provider); policy.Quota < 0 || policy.SpaceQuota < 0 {
 		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a quota cannot be negative").WithHint("use 0 for no quota")
+	}
+	if policy.Name, err = cleanLabel("name", policy.Name, mesh.MaxOperatorName); err != nil {
+		return schema.Settings{}, err
+	}
+	if policy.Contact, err = cleanLabel("contact", policy.Contact, mesh.MaxOperatorContact); err != nil {
+		return schema.Settings{}, err
 	}
 	if settings.NeighbourRate < 0 {
 		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a rate cannot be negative").WithHint("use 0 for the default")

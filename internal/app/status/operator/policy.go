@@ -2,7 +2,10 @@ package operator
 
 import (
 	"slices"
+	"strings"
+	"unicode/utf8"
 
+	"harborline/internal/app/local/input"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/schema"
@@ -28,7 +31,9 @@ func Refused(policy schema.Policy) (people []identity.PersonID) {
 
 // HostingOffer is what the directory says of this community peer.
 func HostingOffer(policy schema.Policy, stored int64, diskFull bool) mesh.Policy {
-	offer := mesh.Policy{Hosting: mesh.HostAnyone, Room: -1}
+	offer := mesh.Policy{Hosting: mesh.HostAnyone, Room: -1, ForAnyone: policy.ForAnyone && !policy.Restricted}
+	offer.Name, _ = cleanLabel("name", policy.Name, mesh.MaxOperatorName) // One that was edited into the file may be refused by others.
+	offer.Contact, _ = cleanLabel("contact", policy.Contact, mesh.MaxOperatorContact)
 	offer.Provider, _ = mesh.ParseProvider(policy.Provider) // One that was edited into the file may be no name, and others would refuse the listing.
 	switch {
 	case policy.Draining, policy.Restricted && len(policy.HostFor) == 0:
@@ -41,5 +46,22 @@ func HostingOffer(policy schema.Policy, stored int64, diskFull bool) mesh.Policy
 	} else if policy.Quota > 0 {
 		offer.Room = max(0, policy.Quota-stored)
 	}
+	offer.Free = max(offer.Room, 0)
 	return offer
+}
+
+// OnDisk limits the room that an offer states to what the disk has free, if that is known.
+func OnDisk(offer mesh.Policy, free func() (bytes int64, known bool)) mesh.Policy {
+	if bytes, known := free(); known && (offer.Room < 0 || bytes < offer.Room) {
+		offer.Free = bytes
+	}
+	return offer
+}
+
+// cleanLabel checks what an operator says of themselves. It returns nothing with an error.
+func cleanLabel(what, text string, most int) (string, error) {
+	if text = input.NormalName(text); len(text) > most || !utf8.ValidString(text) || strings.ContainsFunc(text, input.IsInvisible) {
+		return "", schema.Errorf(schema.CodeInvalid, "an operator's %s is one line of at most %d bytes", what, most)
+	}
+	return text, nil
 }

@@ -77,7 +77,6 @@ var (
 	proseJob  job[*merge.Merged]
 	diffJob   job[[]merge.Edit]
 	choiceJob job[[]merge.Choice]
-	cutJob    job[[]byte]
 	movesJob  job[bool]
 	replayJob job[merged]
 )
@@ -101,7 +100,6 @@ func init() {
 		text, err := in.Replay.text()
 		return merged{Text: []byte(text), Clean: err == nil}
 	})
-	cutJob = newJob("cut", func(in texts) []byte { return merge.Without(in.Name, in.Base, in.A, in.B) })
 }
 
 // Files is [merge.Files]. The only error is that of ctx.
@@ -128,15 +126,6 @@ func Prose(ctx context.Context, name string, base, a, b []byte, with merge.Optio
 		return merge.Merged{}, false, nil
 	}
 	return *out, true, nil
-}
-
-// Without is [merge.Without]. Failing all else, text stays whole. The only error is that of ctx.
-func Without(ctx context.Context, name string, base, cutter, text []byte) ([]byte, error) {
-	rest, err := cutJob.ask(ctx, texts{Name: name, Base: base, A: cutter, B: text})
-	if err != nil {
-		return text, ctx.Err()
-	}
-	return rest, nil
 }
 
 // verdicts has whether texts clash, and none of the texts. While people type on after a fork, each save asks that several times.

@@ -27,7 +27,7 @@ func TestParagraphsAddedBesideAClashAreNoPartOfTheChoice(t *testing.T) {
 			b.write("convicted")
 			b.caretAfter("convicted.")
 			b.write(kb.Enter + kb.Enter + "Protesters cheered.")
-			b.see("Replicated")
+			b.see("Saved on all hosts")
 			mend()
 			for _, who := range people {
 				who.see("while apart that do not merge", "The director will appeal.", "Protesters cheered.")

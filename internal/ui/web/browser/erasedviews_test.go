@@ -108,7 +108,7 @@ func TestErasingClosesAComparisonOfWordings(t *testing.T) {
 	a.see("On this device only")
 	b.selectText("cleared", 0)
 	b.write("convicted")
-	b.see("Replicated")
+	b.see("Saved on all hosts")
 	mend()
 	b.click("Compare wordings")
 	b.seeIn("dialog", "convicted")

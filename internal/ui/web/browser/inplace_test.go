@@ -39,7 +39,7 @@ func TestASentenceStaysOutOfAParagraphThatWasBegunThereApart(t *testing.T) {
 		b.press("She stole. ")
 	}
 	a.see("On this device only")
-	b.see("Replicated")
+	b.see("Saved on all hosts")
 	mend()
 	a.seeIn(".cm-content", "She stole.")
 	const want = "Ames spoke. He lied.\n\nOne is new.\n\nBerg left. He lied.\n\nTwo is new.\n\nCole won. He lied.\n\nThree is new.\n\nEnd.\n\n" +

@@ -36,7 +36,7 @@ func TestPublishFollowAndWithdraw(t *testing.T) {
 	link := a.text("dialog .copy input")
 	a.submit("Done")
 	a.click("Published")
-	a.see("Replicated")
+	a.see("Saved on all hosts")
 	a.inspect("published")
 	a.click("dredging.md")
 	a.see("Read only")

@@ -17,7 +17,7 @@ func TestAWriterAnswersWhatAMergeAsks(t *testing.T) {
 	a.retype("unsafe", "sound", "More to come.", "More to come. We rang Petrov.")
 	a.see("On this device only")
 	b.retype("Petrov", "A clerk")
-	b.see("Replicated")
+	b.see("Saved on all hosts")
 	mend()
 	for _, who := range people {
 		who.editorReads("A clerk said that the ramp was sound.\n\nMore to come. We rang Petrov.\n")

@@ -36,7 +36,7 @@ func TestFirstDay(t *testing.T) {
 	a.until(`() => document.activeElement.matches('.sheet textarea, .cm-content')`)
 	a.press("First words.")
 	editor.AwaitText("Courier/Investigations:Port.md", "# Port\n\nFirst words.")
-	a.see("Replicated")
+	a.see("Saved on all hosts")
 
 	a.click("Investigations")
 	a.click("Share")

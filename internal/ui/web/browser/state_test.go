@@ -82,7 +82,7 @@ func TestTheLargestTextCanBeEdited(t *testing.T) {
 	a.paste(strings.Repeat("x", 200))
 	a.see("Not saved", "up to 1 MiB")
 	a.press("z", chromedp.ModifierCtrl)
-	a.see("Replicated")
+	a.see("Saved on all hosts")
 }
 
 func TestAnOpenEditorFollowsALongRowOfPlainWrites(t *testing.T) {

@@ -336,7 +336,10 @@ func (b *tab) theme(name string) {
 // inspect checks what holds for every page, and saves a screenshot if asked to.
 func (b *tab) inspect(name string) {
 	b.t.Helper()
-	if word := jargon.FindString(b.text("body")); word != "" {
+	// A source's code is drawn from a list of ordinary words, which has "blob" and "grant".
+	ours := must(evaluate[string](b, `() => [...document.querySelectorAll('.passcode')]
+		.reduce((text, code) => text.replace(code.innerText, ''), document.body.innerText)`))(b.t)
+	if word := jargon.FindString(ours); word != "" {
 		b.t.Errorf("%s says %q", name, word)
 	}
 	for _, fault := range must(evaluate[[]string](b, `() => [

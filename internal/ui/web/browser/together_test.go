@@ -25,7 +25,7 @@ func (n newsroom) agree(t *testing.T, people []typist) (text string) {
 		text = string(must(n.reporter.ReadAll(t.Context(), testnet.Doc(draft), ""))(t))
 		for _, who := range people {
 			stored := string(must(who.peer.ReadAll(t.Context(), testnet.Doc(draft), ""))(t))
-			if shown, state := who.editorText(), who.text(".sync .state"); shown != text || stored != text || state != "Replicated" && state != "Saved" {
+			if shown, state := who.editorText(), who.text(".sync .state"); shown != text || stored != text || state != "Saved on all hosts" && state != "Saved" {
 				return fmt.Errorf("a reader gets %q, and %s gets %q and sees %q as %q", text, who.peer.Self.Name, stored, shown, state)
 			}
 		}
@@ -125,7 +125,7 @@ func TestEditsMadeApartToOneSentenceAreAConflict(t *testing.T) {
 	a.inspect("offline")
 	b.selectText("cleared", 0)
 	b.write("convicted")
-	b.see("Replicated")
+	b.see("Saved on all hosts")
 	mend()
 	for _, who := range people {
 		who.see("while apart that do not merge")
@@ -408,7 +408,7 @@ func TestAColleaguesCaretIsShownWhereTheyType(t *testing.T) {
 	a.caretAfter("by the Courier.")
 	a.write(" It has not said why.")
 	a.until(inEditor(caretIsAfter), "in a week.")
-	a.see("Replicated")
+	a.see("Saved on all hosts")
 	a.inspect("carets")
 	a.resize(380, 740)
 	a.theme("dark")

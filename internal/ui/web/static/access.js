@@ -8,16 +8,18 @@ import { lateCutCard } from './late.js';
 import { remove } from './remove.js';
 import { share } from './share.js';
 import { aboutAccess, atLeast, fromStore, isMe, live, may, scopeOf, statusOf, store } from './store.js';
+import { addTeam, followingView, teamRows } from './teams.js';
 import { button, checkbox, paged } from './ui.js';
 import { audience, capital, count, explain, lasting, levels, personName, place, scopeHref, when } from './words.js';
 
 export function accessView(el, signal, scope) {
   const { space } = scopeOf(scope);
   if (scopeOf(scope).public) return fill(el, empty('Anyone can read this', 'What is published is public. Only the space’s admins can change it.'));
-  const [cuts, body, invitations, hosts] = [h(''), h(''), h(''), h('')];
+  const [cuts, body, invitations, following, hosts] = [h(''), h(''), h(''), h(''), h('')];
   const [paging, guestPaging] = [{}, {}];
   const view = { former: false, person: null, paging: new Map() };
-  fill(el, cuts, body, invitations, hosts);
+  fill(el, cuts, body, invitations, following, hosts);
+  if (scope === space) followingView(following, signal, space);
   let owner = false;
   const redrawHosts = hostsView(hosts, signal, space, () => owner && scope === space);
   fromStore(signal, () => store.late_cuts.filter((cut) => cut.space === space), (late) => fill(cuts, late.map(lateCutCard)));
@@ -69,7 +71,10 @@ export function accessView(el, signal, scope) {
             checked: view.former, 'data-key': 'former', onchange: (e) => draw(graph, (view.former = e.target.checked)),
           })),
         drawGraph(graph, grants, people, view, trace)),
-      h('.toolbar', h('h2', `${count(people.length, 'person', 'people')}${unlisted} can read everything in `, named(place(scope))), button('Add people', () => share(scopeOf(scope)), { drawing: 'plus' })),
+      h('.toolbar', h('h2', `${count(people.length, 'person', 'people')}${unlisted} can read everything in `, named(place(scope))), h('.actions',
+        may('admin', scope) && !scopeOf(scope).for_guest && !store.source_spaces.includes(space) && button('Add a team', () => addTeam(scope)),
+        button('Add people', () => share(scopeOf(scope)), { drawing: 'plus' }))),
+      teamRows(graph),
       scopeOf(scope).for_guest && h('p.muted', 'The team may have given the document to other guests. They would read it too, and are not listed here.'),
       paged(h('ul.rows.people'), [...toGroups, ...people], (entry) => (entry.group ? groupRow(entry) : personRow(entry)), paging),
       graph.in_groups.length > 0 && [

@@ -12,7 +12,7 @@ const places = [
   [/^grant\b/, 'Use Share on the space’s page.'],
   [/^(device|recover)\b/, 'Devices and recovery are under Settings.'],
   [/^folder\b/, 'Synced folders are under Settings.'],
-  [/^(late|unsaved)\b/, 'It is under To review.'],
+  [/^inbox (late|unsaved)\b/, 'It is under To review.'],
   [/^follow LINK/, 'Use “Follow a link”, under Published.'],
   [/^(publish|follow)\b/, 'Public copies are under Published.'],
   [/^(log|restore)\b/, 'Earlier versions are under History.'],

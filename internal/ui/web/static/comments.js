@@ -14,7 +14,7 @@ import { newComment, unfinished, unfinishedAt } from './unfinished.js';
 import { count, explain, stateChip, subject, when } from './words.js';
 
 /**
- * @typedef {{ comment: string, author: string, author_name?: string, written: string, text: string, state: string }} Comment
+ * @typedef {{ comment: string, author: string, author_name?: string, written: string, text: string, state: string, redacted_by?: string }} Comment
  * @typedef {{ status: 'open' | 'outdated' | 'accepted' | 'declined', original: string, replacement: string }} Suggestion
  * @typedef {Comment & { replies: Comment[], passage?: import('./passages.js').Passage, detached?: boolean, was?: string, resolved?: boolean, suggestion?: Suggestion, guest?: string, guest_left?: boolean }} Thread
  * @typedef {import('./unfinished.js').Unfinished} Unfinished
@@ -226,7 +226,7 @@ export class CommentPanel {
       submit: () => call('comments/erase', { doc: this.#at, comment: c.comment }).then((erased) => ({ erased })), // it has a `pending` of its own
     });
     return h('.comment',
-      h('header', avatar(c.author_name || name, c.author), h('span.what', h('strong', named(name)), h('small', when(c.written))),
+      h('header', avatar(c.author_name || name, c.author), h('span.what', h('strong', named(name)), h('small', when(c.written), c.redacted_by && [', redacted by ', named(c.redacted_by)])),
         may(isMe(c.author) ? 'write' : 'admin', this.#at.scope) && button('Erase', erase, { style: '.link', 'aria-label': 'Erase comment', 'data-key': 'erase' + c.comment })),
       c.text && h('p', { dir: 'auto' }, c.text),
       c.state === 'local' && stateChip('local', { scope: this.#at.scope, written: c.written }));
@@ -262,7 +262,7 @@ export class CommentPanel {
     const quotation = passage && h('.quotation', h('span', named(passage.quote)));
     const begun = continued ?? this.#setDown.find((one) => !one.lostQuote && one.quote === (passage?.quote ?? '')) ?? newComment(this.#at);
     const [comment, words, suggests] = [sendingOnCtrlEnter(begun.text, { rows: 4 }), sendingOnCtrlEnter(begun.wording), begun.suggests];
-    const suggested = field('Your wording', words, 'A writer accepts or declines it. Leave it empty to suggest a cut.');
+    const suggested = field('Your wording', words, 'A writer accepts or declines it. Leave it empty to suggest deleting the passage.');
     const suggest = (/** @type {{ target: { checked: boolean } }} */ { target: { checked } }) => {
       suggested.hidden = words.disabled = comment.required = !checked;
     };

@@ -7,7 +7,7 @@ import { count, list } from './words.js';
 
 /**
  * @typedef {{device: string, name?: string, host?: boolean}} Holder
- * @typedef {{confirmed: boolean, hosts: number, held_by: Holder[]}} Confirmation
+ * @typedef {{confirmed: boolean, hosts: number, held_by: Holder[], lease_days?: number}} Confirmation
  * @typedef {{code: string, message: string}} Failure
  */
 
@@ -15,9 +15,10 @@ import { count, list } from './words.js';
  * Who else has a change, as a sentence.
  * @param {Confirmation} confirmation
  */
-export function heldBy({ confirmed, hosts, held_by }) {
+export function heldBy({ confirmed, hosts, held_by, lease_days }) {
   const have = held_by.filter((holder) => holder.host).length;
-  if (hosts) return confirmed ? 'The hosts have confirmed it.' : `So far it is on ${have} of ${count(hosts, 'host')}.`;
+  const late = lease_days ? ` A device that is disconnected can go on as before for ${count(lease_days, 'day')}.` : '';
+  if (hosts) return confirmed ? `The hosts have confirmed it.${late}` : `So far it is on ${have} of ${count(hosts, 'host')}.`;
   const names = [...new Set(held_by.map((holder) => holder.name || 'an unnamed colleague'))];
   return `The space has no hosts, and ${names.length ? `it has reached devices of ${list(names)}` : 'only this device has it so far'}.`;
 }

@@ -1,6 +1,7 @@
 // The page of one document: its heading, and its text, history or readers.
 import { accessView } from './access.js';
 import { call, ref } from './api.js';
+import { blackoutHref, hasPages } from './blackout.js';
 import { CommentPanel } from './comments.js';
 import { banner, empty, fill, h, link, named, opening } from './dom.js';
 import { draftOf } from './draft.js';
@@ -12,6 +13,7 @@ import { staleTag } from './freshness.js';
 import { guestBanners, guestReaders, shareDocument } from './guests.js';
 import { historyView } from './history.js';
 import { mayPublish, publicBanner, publish } from './publish.js';
+import { redact } from './redact.js';
 import { crumbs, whileLevel } from './scope.js';
 import { aboutDocument, lineage, live, liveNames, may, scopeOf, store } from './store.js';
 import { button, tabs } from './ui.js';
@@ -81,9 +83,13 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
           showHeading();
         }),
         may('write', scope) && !guestCopy && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc, erased.signal)), button('Delete', () => deleteDocument(doc, erased.signal))],
+        may('write', scope) && !guestCopy && hasPages(doc.path) && link(blackoutHref(doc), 'Redact pages', '.button'),
         may('admin', scope) && !guestCopy && button('Share', () => shareDocument(doc, erased.signal)),
         may('write', scope) && !guestCopy && mayPublish(scope) && button('Publish', () => publish(doc, erased.signal), { drawing: 'globe' }),
-      ], may('write', scope) && button('Erase', () => erase(doc, erased.signal)));
+      ], may('write', scope) && [
+        !hasPages(doc.path) && button('Redact', () => redact(doc, comments?.passages.selection?.quote ?? String(getSelection()), erased.signal)),
+        button('Erase', () => erase(doc, erased.signal)),
+      ]);
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
         doc.deleted && !doc.held_back && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history and comments stay here.' : 'This document was deleted. An earlier version can be restored.', toHistory),

@@ -228,6 +228,10 @@ export class Draft extends EventTarget {
    */
   async #takeIn({ document: doc, sum, base, origin, reset, base_gone, erasures = 0, steps, whole, overlap, conflicts = [] }) {
     if (doc.held_back) return this.#giveBack(doc);
+    if (doc.moved && base_gone && this.replica && !this.unsent && erasures === this.#erasures) { // its save has been made again at the new place
+      [this.doc, this.#standing] = [doc, doc.state];
+      return {};
+    }
     if (erasures !== this.#erasures) this.replica?.undoer.clear(); // it could bring back what was erased
     this.#erasures = erasures;
     const replica = reset || !this.replica ? this.#newReplica() : this.replica;

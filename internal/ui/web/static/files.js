@@ -58,8 +58,13 @@ export async function downloadText(doc, text) {
   // The guard is told first. But this is also how a text is rescued from a peer that no longer answers.
   const told = call('typing/download', { ...ref(doc), text: text.slice(0, guardedLength) }).catch(() => {});
   await Promise.race([told, new Promise((resolve) => { setTimeout(resolve, rescueWait); })]);
-  const href = URL.createObjectURL(new Blob([text], { type: 'application/octet-stream' }));
-  save(href, baseName(doc.path));
+  saveFile(new Blob([text], { type: 'application/octet-stream' }), baseName(doc.path));
+}
+
+/** @type {(content: Blob, name: string) => void} */
+export function saveFile(content, name) {
+  const href = URL.createObjectURL(content);
+  save(href, name);
   setTimeout(() => URL.revokeObjectURL(href), 60000);
 }
 

@@ -45,6 +45,8 @@ export function staleBanner(signal) {
 const changeWords = {
   revocation: ['removal', 'removals'],
   retirement: ['retired device', 'retired devices'],
+  'change of the lease': ['change to the time limit for removals', 'changes to the time limit for removals'],
+  'change of owners': ['change of owners', 'changes of owners'],
   'removal of a host': ['removal of a host', 'removals of hosts'],
   'change to a public copy': ['change to a public copy', 'changes to public copies'],
 };

@@ -24,8 +24,8 @@ function length(seconds) {
 /** @param {Hosting} hosting */
 function leaseLine({ hosts, lease: { seconds } }) {
   if (!hosts.length) return h('p.muted', 'No host keeps a copy, so changes and removals travel only while two members are online together.');
-  if (!seconds) return banner('warn', 'Removals have no time limit here: a device that is cut off goes on sharing with a removed person until it hears of the removal.');
-  return h('p.muted', `A removal holds everywhere at most ${length(seconds)} after the hosts confirm it. A device that is cut off from them stops sharing after that long.`);
+  if (!seconds) return banner('warn', 'Removals have no time limit here: a disconnected device goes on sharing with a removed person until it hears of the removal.');
+  return h('p.muted', `A removal holds everywhere at most ${length(seconds)} after the hosts confirm it. A device that is disconnected from them stops sharing after that long.`);
 }
 
 /**
@@ -101,7 +101,7 @@ function changeLease(space, now) {
     title: 'How long may a removal take?',
     action: 'Change',
     body: field('Time limit', select('length', [...lengths.map((s) => [`${s}s`, length(s)]), ['none', 'No limit']], now ? `${now}s` : 'none'),
-      'A longer limit lets colleagues sync with each other through an internet shutdown. Someone you remove can then go on receiving documents for as long. Every member sees this setting. A device that is cut off now keeps the old limit until it hears of the new one.'),
+      'A longer limit lets colleagues sync with each other through an internet shutdown. Someone you remove can then go on receiving documents for as long. Every member sees this setting. A device that is disconnected now keeps the old limit until it hears of the new one.'),
     submit: (form) => call('lease', form.length === 'none' ? { space, none: true } : { space, length: form.length }),
   });
 }

@@ -12,23 +12,40 @@ import { explain, list, personName } from './words.js';
  *   space: string, name: string, digest?: string, lost?: string[], invitees?: string[], remaining?: {why: string, cut_by?: string[]}[],
  *   names: Record<string, string>, trustee?: boolean, failure?: string, confirmation?: import('./confirmation.js').Confirmation,
  * }} Part
- * @typedef {{person: string, spaces: Part[], unseen: string[], left: boolean}} Offboarded
+ * @typedef {{state: 'none' | 'possible' | 'proposed' | 'signed' | 'done', peers: number, answered: number, left: string[]}} Suspension
+ * @typedef {{person: string, spaces: Part[], unseen: string[], left: boolean, suspension: Suspension}} Offboarded
  */
 
 const isPending = (/** @type {Part} */ { confirmation }) => Boolean(confirmation?.hosts) && !confirmation?.confirmed;
 
 /** @param {Offboarded} report */
-function outcome({ left, spaces, unseen }) {
+function outcome({ left, spaces, unseen, suspension }) {
   if (left) return 'Some access is left';
   if (unseen.length > 0) return 'Some access may be left';
-  return spaces.some((part) => part.failure) ? 'Some spaces were not reached' : 'They are removed';
+  if (spaces.some((part) => part.failure)) return 'Some spaces were not reached';
+  return { proposed: 'A second keeper has to agree', signed: 'Not confirmed everywhere yet', done: 'They are removed' }[/** @type {string} */ (suspension.state)] ?? 'They are removed from your spaces';
+}
+
+/**
+ * All that can be said of the spaces that the user is not in.
+ * @param {Suspension} suspension
+ */
+export function describeSuspension({ state, peers, answered, left }) {
+  const said = {
+    none: () => banner('note', 'Spaces that you are not in were not looked at. Only the keepers of the list of members reach those.'),
+    possible: () => h('p', 'They would also be suspended from every space that follows the list of members. Those whom they let in there would lose that access too, apart from teams.'),
+    proposed: () => banner('warn', 'They keep their access in other spaces until a second keeper agrees. The other keepers are being asked.'),
+    signed: () => banner('warn', `They are suspended, but that is not yet confirmed in every space. ${answered} of ${peers || 'the'} community peers have answered. It spreads by itself, and removing them again shows how far it has come.`),
+    done: () => banner(left.length ? 'note' : 'good', 'They are suspended. Every community peer has confirmed it. A space without hosts that you are not in cannot be asked. They lose it once another member’s device there is online.'),
+  };
+  return [said[state](), left.map((text) => banner('warn', text))];
 }
 
 /**
  * @param {Offboarded} report
  * @param {string} verb
  */
-function describe({ spaces, unseen }, verb) {
+function describe({ spaces, unseen, suspension }, verb) {
   const row = (/** @type {Part} */ part) => {
     const names = (/** @type {string[]} */ ids) => named(list(ids.map((id) => personName(part.names, id))));
     return h('section', h('h3', named(part.name)),
@@ -40,7 +57,7 @@ function describe({ spaces, unseen }, verb) {
   return [
     spaces.length ? spaces.map(row) : h('p', 'They are in none of your spaces.'),
     unseen.length > 0 && banner('note', ['Only an admin can tell whether they are in a closed group of ', named(list(unseen)), '.']),
-    h('p.muted', 'Spaces that you are not in were not looked at.'),
+    describeSuspension(suspension),
   ];
 }
 
@@ -70,7 +87,7 @@ export async function offboard(who, name) {
 
   const done = await dialog({
     title: ['Remove ', named(name), ' from everything?'],
-    action: shown.spaces.length > 0 && 'Remove',
+    action: (shown.spaces.length > 0 || shown.suspension.state === 'possible') && 'Remove',
     danger: true,
     body: [effect, shown.spaces.some((part) => part.invitees?.length) && checkbox('Let the people whom they invited stay', { onchange })],
     opened: (parts) => (confirm = parts.confirm),

@@ -1,6 +1,6 @@
 // The user's card, contacts and invitations.
 import { call } from './api.js';
-import { avatar, empty, fill, h, named } from './dom.js';
+import { avatar, empty, fill, h, link, named } from './dom.js';
 import { invitationList, inviteSource } from './invite.js';
 import { onPhone } from './platform.js';
 import { offboard } from './offboard.js';
@@ -46,5 +46,5 @@ function contactRow({ name, person }) {
     submit: () => call('contact/remove', { name }),
   });
   return h('li.row', avatar(name, person), h('span.what', h('strong', named(name))),
-    h('.actions', button('Safety code', verify, { 'aria-label': `Safety code with ${name}` }), button('Rename', rename, { 'aria-label': `Rename ${name}` }), button('Remove from everything', () => offboard(person, name), { 'aria-label': `Remove ${name} from everything` }), button('Forget', forget, { 'aria-label': `Forget ${name}` })));
+    h('.actions', link(`#/sees/${person}`, 'What they can see'), button('Safety code', verify, { 'aria-label': `Safety code with ${name}` }), button('Rename', rename, { 'aria-label': `Rename ${name}` }), button('Remove from everything', () => offboard(person, name), { 'aria-label': `Remove ${name} from everything` }), button('Forget', forget, { 'aria-label': `Forget ${name}` })));
 }

@@ -1,12 +1,13 @@
 // Publishing a document, and the page of what is published and followed.
 import { call, ref } from './api.js';
+import { hasPages, makeRedactedCopy } from './blackout.js';
 import { metadataFields } from './consent.js';
 import { banner, fill, h, icon, link, named } from './dom.js';
 import { newName, settled } from './files.js';
 import { standing } from './followed.js';
 import { aboutScope, changed, live, may, rootOf, scopeOf } from './store.js';
 import { button, checkbox, copyBox, dialog, field, input, pasteBox } from './ui.js';
-import { saveCopy } from './viewer.js';
+import { saveCopy, viewer } from './viewer.js';
 import { docHref, explain, place, size, stateChip } from './words.js';
 
 export const mayPublish = (scope) => may('admin', rootOf(scopeOf(scope)?.space)?.scope);
@@ -27,8 +28,11 @@ export async function publish(doc, erased) {
     until: erased,
     body: [
       h('p', 'The public copy is the document as it is now, with no history and no authors. Later edits stay private until you publish again.'),
+      button('See what the public will get', () => showPreview({ ...doc, version: plan.from, asPublic: !document.querySelector('dialog [name=keep_metadata]:checked') }, erased)),
       field('Public name', input('as', { value: plan.path }), plan.whyNoName),
       metadataFields(staying, removed),
+      staying.length > 0 && hasPages(doc.path) && banner('note', 'A copy that is made of pictures of the pages has only what they show.',
+        button('Remove what is hidden', () => makeRedactedCopy({ ...doc, version: plan.from }, []))),
       staying.length > 0 && checkbox('Publish it anyway', { required: true }),
     ],
     submit: async (form, cancelled) => {
@@ -39,6 +43,16 @@ export async function publish(doc, erased) {
     },
   });
   if (done) await showLink(done, erased);
+}
+
+function showPreview(doc, until) {
+  const shown = h('.public-preview');
+  return dialog({
+    until,
+    title: 'What the public will get',
+    body: [h('p', doc.asPublic ? 'This is the file itself, after any cleaning.' : 'This is the original, with its metadata.'), h('.actions', button('Download it', () => saveCopy(doc))), shown],
+    opened: ({ closed }) => viewer(shown, closed, doc),
+  });
 }
 
 /** Says, for as long as it is so, that a document has a public copy. */
@@ -62,7 +76,13 @@ export function publicBanner(signal, doc) {
 const showLink = (publication, until) => dialog({
   until,
   title: ['The link to ', publication.path ? named(publication.path) : 'the public copy'],
-  body: [h('p', 'Anyone with Harborline can follow it, once the space’s hosts have the copy. It says nothing of your space or its members.'), copyBox('Public link', publication.link)],
+  body: [
+    h('p', 'Anyone with Harborline can follow this link, once the space’s hosts have the copy. It says nothing of your space or its members.'),
+    copyBox('Public link', publication.link),
+    publication.address
+      ? [h('p', 'Any browser opens this address. It stays the same if the space’s hosts change.'), copyBox('Web address', publication.address)]
+      : h('p.muted', 'It has no web address, since no gateway has been named for your cooperative.'),
+  ],
 });
 
 export function publishedPage(page, signal) {

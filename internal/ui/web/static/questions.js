@@ -17,7 +17,7 @@ const quoted = (texts) => texts.flatMap((text) => [' ', h('q', { dir: 'auto' }, 
 function asks({ holds, words = [], held_out, mine, sentences = [] }) {
   if (held_out) return [`A passage${mine ? ' of yours' : ''} was held out of the story, and waits in a copy. It has words that a colleague took out, which not all readers have seen.`, ...quoted(words)];
   return [
-    ...(holds ? ['This story is kept from new readers, since it has words that a colleague took out. Take them out again, or keep them.', ...quoted(words), ' '] : []),
+    ...(holds ? ['This story is kept from new readers, since it has words that a colleague took out, or names that may stand for them. Take them out, or keep them.', ...quoted(words), ' '] : []),
     ...(sentences.length ? ['Two people changed this separately, so check how it reads.', ...quoted(sentences)] : []),
   ];
 }

@@ -74,7 +74,7 @@ function spaceReview({ space, name = 'a space', grants, names, lease, stale }) {
   return [
     grants.length > 0 && [h('h3', 'It let these into ', named(name)), grants.map(choice)],
     lease && field(
-      named(`It let ${name} serve a removed person ${lease.seconds ? `for ${count(Math.ceil(lease.seconds / 60), 'minute')}` : 'without end'} while cut off`),
+      named(`It let ${name} serve a removed person ${lease.seconds ? `for ${count(Math.ceil(lease.seconds / 60), 'minute')}` : 'without end'} while disconnected`),
       select(`lease-${space}`, [['end', 'Go back to one minute'], ['keep', 'Keep']], 'end'),
     ),
     stale && banner('warn', [named(name), ' is not up to date here. Anyone whom it let in since then loses access. A host that it added may stay, so check the hosts once you are up to date.']),

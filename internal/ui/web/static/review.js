@@ -36,7 +36,7 @@ const problems = () => [
     ...(f.problems ?? []).filter((p) => p.kind !== 'held').map((p) => `In ${f.dir}, ${p.path}: ${p.message}`),
   ]),
   ...store.spaces.flatMap((s) => [
-    ...(s.problems ?? []).filter((text) => !/set aside|reissue|until an admin reviews|harborline late/.test(text)).map((text) => `${s.name || 'A space'}: ${text}`),
+    ...(s.problems ?? []).filter((text) => !/set aside|reissue|until an admin reviews|harborline inbox late/.test(text)).map((text) => `${s.name || 'A space'}: ${text}`),
     ...(s.damaged ?? []).map((name) => `${name} is damaged on this device, and a good copy is being fetched`),
   ]),
 ];

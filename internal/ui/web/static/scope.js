@@ -11,7 +11,7 @@ import { syncDot } from './sidebar.js';
 import { newGroup, renameScope } from './spaces.js';
 import { fromStore, lineage, may, readable, scopeOf, statusOf, store } from './store.js';
 import { button, primary, tabs } from './ui.js';
-import { count, docHref, scopeHref, scopeName, syncWords } from './words.js';
+import { capital, count, docHref, scopeHref, scopeName, syncWords } from './words.js';
 
 export const crumbs = (scopes) => h('nav.crumbs', { 'aria-label': 'Location' }, scopes.map((s) => (may('read', s.scope) ? link(scopeHref(s.scope), named(scopeName(s))) : h('span', named(scopeName(s))))));
 
@@ -60,11 +60,12 @@ export function scopePage(page, pageSignal, id, tab = '', ...folder) {
   });
 }
 
-function syncLine({ state = 'offline', last_sync, reason, unsaved_documents: unsaved } = {}, folders = [], locked) {
+function syncLine({ state = 'offline', last_sync, reason, obstacle, unsaved_documents: unsaved } = {}, folders = [], locked) {
   const onlyLocked = locked && state === 'in sync';
-  const parts = [onlyLocked ? lockedWords(locked) : syncWords[state]];
+  const parts = [onlyLocked ? lockedWords(locked) : obstacle && state === 'behind' ? capital(obstacle) : syncWords[state]];
   if (state === 'offline' || state === 'behind') parts.push(asOf({ last_sync }));
-  if (state === 'behind' && reason) parts.push(reason);
+  if (state === 'behind' && reason && !obstacle) parts.push(reason);
+  if (state !== 'behind' && obstacle) parts.push(obstacle);
   if (unsaved && state !== 'in sync') parts.push(`${count(unsaved, 'change')} not backed up yet`);
   for (const { dir, state: standing } of folders) parts.push(`${standing === 'paused' ? 'paused in' : 'synced with'} ${dir}`);
   return [onlyLocked ? 'behind' : state, parts.join(' · ')];

@@ -56,7 +56,7 @@ export async function share(scope) {
   const level = select('level', offered.map((l) => [l, levels[l]]), usual);
   const [more, help] = [h('.stack'), h('small')];
   const invites = checkbox('May invite others', { name: 'can_share' }, 'If you remove this person later, you choose whether their invitees stay.');
-  const history = checkbox('Include earlier versions', { name: 'history', checked: true }, 'They show what was cut from a text. Deleted documents are never included.');
+  const history = checkbox('Include earlier versions', { name: 'history', checked: true }, 'They show what was taken out of a text. Deleted documents are never included.');
   const day = input('last_day', { type: 'date', required: false });
   const lastDay = field('Last day (optional)', day, 'Their access ends by itself after this day, even while you are offline.');
   const adjust = () => {

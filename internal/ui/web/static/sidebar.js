@@ -13,7 +13,7 @@ export const syncDot = (state) => h('span.dot.' + state.replace(' ', '-'), { rol
 export function sidebar() {
   const links = h('nav', { 'aria-label': 'Main' });
   const mark = () => {
-    const here = location.hash.replace(/^#\/(in|doc)\/(\w+).*/, '#/in/$2').replace(/^(#\/settings).*/, '$1') || '#/';
+    const here = location.hash.replace(/^#\/(in|doc)\/(\w+).*/, '#/in/$2').replace(/^(#\/settings).*/, '$1').replace(store.me.community ? '#/teams' : /#\/(teams|network)/, '#/members') || '#/';
     for (const a of links.querySelectorAll('a')) a.ariaCurrent = a.getAttribute('href') === here ? 'page' : null;
   };
   addEventListener('hashchange', mark);
@@ -23,6 +23,8 @@ export function sidebar() {
       link('#/', [icon('home'), 'Recent']),
       link('#/review', [icon('inbox'), 'Inbox', waiting() > 0 && h('span.badge', String(waiting()))]),
       link('#/people', [icon('people'), 'Contacts']),
+      !isConfined() && link('#/members', [icon('people'), 'Members']),
+      store.me.community && [link('#/hosted', [icon('folder'), 'Hosted spaces']), link('#/network', [icon('globe'), 'Network'])],
       link('#/published', [icon('globe'), 'Published']),
       link('#/settings', [icon('settings'), 'Settings']),
       h('h2', 'Spaces'),

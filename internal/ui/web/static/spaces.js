@@ -2,8 +2,11 @@
 import { call } from './api.js';
 import { h } from './dom.js';
 import { readable, rootOf, store } from './store.js';
-import { checkbox, dialog, field, input, pasteBox, toast } from './ui.js';
+import { checkbox, dialog, field, input, pasteBox, report, toast } from './ui.js';
 import { scopeHref, scopeName, thisDevice } from './words.js';
+
+export const offlineCost = 'Someone whom you remove can go on getting documents for that long, from any colleague or host that has not heard of it. '
+  + 'That includes a seized laptop, and a removal that is made abroad does not reach a room with no internet.';
 
 export async function newSpace() {
   const made = await dialog({
@@ -11,10 +14,16 @@ export async function newSpace() {
     action: 'Create space',
     body: [
       field('Name', input('name'), 'A space is for a newsroom, a desk or one story. Only you can see it until you share it.'),
+      checkbox('Keep syncing through an internet shutdown, for 14 days', { name: 'prepare' }, `It cannot be chosen once the internet has gone. ${offlineCost}`),
       h('details', h('summary', 'Storage'), checkbox('Keep it only on members’ devices', { name: 'no_hosts' },
         'Normally a few always-on hosts keep an encrypted copy, which they cannot read. Without them, changes travel only while two members are online together.')),
     ],
-    submit: ({ name, no_hosts }, closed) => call('space', { name, no_hosts: Boolean(no_hosts) }, closed),
+    async submit({ name, no_hosts, prepare }, closed) {
+      const space = await call('space', { name, no_hosts: Boolean(no_hosts) }, closed);
+      // The space has been made whatever this says.
+      if (prepare && !no_hosts) await call('offline/prepare', { space: space.space, accept_cost: true }).catch(report);
+      return space;
+    },
   });
   if (made) location.hash = scopeHref(rootOf(made.space).scope);
 }
@@ -49,9 +58,10 @@ export async function joinSpace(given = '', { ask = false } = {}) {
   if (joined) showJoined(joined);
 }
 
-export function showJoined({ space, waiting }) {
+export function showJoined({ space, waiting, cooperative }) {
   const first = readable().find((s) => s.space === space);
-  if (first) location.hash = scopeHref(first.scope);
+  if (cooperative) location.hash = '#/members';
+  else if (first) location.hash = scopeHref(first.scope);
   else if (waiting && !store.attached) toast(`Not sent yet, since ${thisDevice} is offline. Keep Harborline open once it is online.`);
   else toast(waiting ? 'Accepted. The space appears here once the person who invited you is online.' : 'Accepted. The space is on its way.');
 }

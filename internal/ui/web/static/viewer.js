@@ -21,9 +21,9 @@ const isSeparated = (path) => /\.[ct]sv$/i.test(path);
 export const isOpaque = ({ path }) => Boolean(pictureType(path) || playerFor(path)) || isPDF(path) || isSeparated(path) || /\.(eml|mbox|rtf)$/i.test(path);
 
 // A followed document is named by its resource alone, and has operations of its own. A part of a document has a trail, and its own name for a path.
-const sourceOf = (doc) => ({ ...(doc.followed ? { followed: true, resource: doc.resource, path: doc.path } : versionRef(doc)), offset: doc.offset, trail: doc.trail });
+const sourceOf = (doc) => ({ ...(doc.followed ? { followed: true, resource: doc.resource, path: doc.path } : versionRef(doc)), offset: doc.offset, trail: doc.trail, as_public: doc.asPublic });
 function offerOf(doc) {
-  if (doc.trail) return ['view/download', sourceOf(doc)];
+  if (doc.trail || doc.asPublic) return ['view/download', sourceOf(doc)];
   return doc.followed ? ['following/download', { resource: doc.resource, path: doc.path }] : ['download', versionRef(doc)];
 }
 export const saveCopy = (doc) => saveFrom(...offerOf(doc));
@@ -98,7 +98,7 @@ async function show(body, signal, doc, words) {
 const passedOver = 'This is not the whole file. It also has something that is not shown here, such as pictures, charts, the numbers of a list or parts of a form. Download it to see all of it.';
 
 function notes(doc, { layout, gap }) {
-  const change = doc.followed || doc.trail ? '' : ` To change this file, download it and upload it again${onPhone ? '' : ', or use a synced folder'}.`;
+  const change = doc.followed || doc.trail || doc.asPublic ? '' : ` To change this file, download it and upload it again${onPhone ? '' : ', or use a synced folder'}.`;
   return [
     layout === 'text' && (change || !/\.(txt|md|markdown)$/i.test(doc.path)) && banner('note', `These are the words alone.${change}`),
     gap && banner('warn', gap === 'passed_over' ? passedOver : `Some of the file could not be read: ${reasons[gap]}.`)];

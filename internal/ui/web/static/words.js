@@ -57,7 +57,7 @@ const verbs = { hold: 'store', read: 'read', comment: 'comment on', write: 'edit
 export const audience = (grant, names) => (grant.group ? `everyone in ${grant.group === 'closed' ? 'a closed group' : place(grant.group)}` : someone(names, grant.person));
 export const grantee = (grant, names) => (grant.level === 'hold' ? 'A host' : grant.group ? capital(audience(grant)) : subject(names, grant.person));
 export const allowance = (grant) => `${verbs[grant.level]} ${place(grant.scope)}${grant.can_share ? ' and invite others' : ''}${lasting(grant.until)}`;
-export const grantSentence = (grant, names) => `${subject(names, grant.issuer)} let ${audience(grant, names)} ${allowance(grant)}.`;
+export const grantSentence = (grant, names) => `${subject(names, grant.issuer)} let ${audience(grant, names)} ${allowance(grant)}${grant.team ? `, as one of the team ${names[grant.team] || grant.team.slice(0, 12)}` : ''}.`;
 
 const states = {
   unsent: ['warn', 'Not saved', 'What you typed is only in this tab.'],
@@ -66,7 +66,7 @@ const states = {
   local: ['device', 'Not backed up yet', 'No host or other writer has confirmed a copy. Colleagues may be reading it already.'],
   isolated: ['device', 'On this device only', 'It is sent as soon as there is a connection.'],
   saved: ['check', 'Saved', 'On this device and at least one other.'],
-  replicated: ['checks', 'Replicated', 'On this device and on the space’s hosts.'],
+  replicated: ['checks', 'Saved on all hosts', 'On this device and on the space’s hosts.'],
 };
 
 /** Reports whether this device has been out of everyone's reach since something was written. Otherwise a reader may have fetched it. Any listed peer but a host is connected. */
@@ -95,7 +95,7 @@ export function showChip(el, state, of) {
 /** Connections come and go with no change to a document. */
 export const redrawChips = () => document.querySelectorAll('.state.local').forEach(drawChip);
 
-export const syncWords = { 'in sync': 'Up to date', comparing: 'Checking for changes', behind: 'Catching up', offline: 'Offline' };
+export const syncWords = { 'in sync': 'Up to date', comparing: 'Checking for changes', behind: 'Not up to date', offline: 'Offline' };
 
 const plainErrors = {
   no_key: 'This is here but still locked. It opens as soon as a colleague who can read it is online.',

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"slices"
+
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/note"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/schema"
+)
+
+// teamNote returns the latest that an admin has written about a team in a scope.
+func (c *Catalog) teamNote(scope vault.Scope, team authority.TeamID) (found note.Team, ok bool, _ error) {
+	topic := note.Team{ID: team}.Topic()
+	stored, err := c.Vault.Labels(scope, topic)
+	notes := decoded[note.Team](stored, topic)
+	_ = c.Node.Graph(scope.Space, func(g *authority.Graph) { // One that has not arrived has no notes.
+		if i := slices.IndexFunc(notes, func(n Authored[note.Team]) bool { return g.HadLevel(n.Author, scope.ID, authority.Admin, n.Heads) }); i >= 0 {
+			found, ok = notes[i].Note, true
+		}
+	})
+	return found, ok, err
+}
+
+// IsTeam reports whether a space was made as a team. It fails if that cannot be read for now.
+func (c *Catalog) IsTeam(space authority.SpaceID) (bool, error) {
+	if level, err := c.LevelIn(RootOf(space)); err != nil || level < authority.Read { // Someone who is only in a group of it is not in the team.
+		return false, err
+	}
+	_, is, err := c.teamNote(RootOf(space), space.Team())
+	if is || !vault.Unknown(err) {
+		return is, nil
+	}
+	return false, err
+}
+
+// TeamNames returns the names of the teams that a space's grants are marked with, by their IDs.
+func (c *Catalog) TeamNames(space authority.SpaceID) schema.Names {
+	var marked map[authority.TeamID][]authority.ScopeID
+	_ = c.Node.Graph(space, func(g *authority.Graph) { marked = g.TeamScopes() }) // One that has not arrived has none.
+	names := schema.Names{}
+	for team, scopes := range marked {
+		if team == space.Team() {
+			names[team.String()] = c.ScopeNames(space)[space.Root()]
+			continue
+		}
+		for _, scope := range scopes {
+			if found, ok, _ := c.teamNote(vault.Scope{Space: space, ID: scope}, team); ok { // The ID does without.
+				names[team.String()] = input.NameOrNothing(found.Name)
+			}
+		}
+	}
+	return names
+}

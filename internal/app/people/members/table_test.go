@@ -1,0 +1,89 @@
+package members
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"unicode/utf16"
+
+	"harborline/internal/identity"
+	"harborline/schema"
+)
+
+func utf16File(text string) string {
+	file := []byte{0xff, 0xfe}
+	for _, unit := range utf16.Encode([]rune(text)) {
+		file = append(file, byte(unit), byte(unit>>8))
+	}
+	return string(file)
+}
+
+func TestTablesAsSpreadsheetsSaveThem(t *testing.T) {
+	const want = "José Ruiz [desk night]; Li, Bo []; "
+	for name, file := range map[string]string{
+		"plain":                 "Name,Teams\nJosé Ruiz,\"desk, night\"\n\"Li, Bo\",\n",
+		"with a mark":           "\ufeffNAME,Email,Team\r\nJosé Ruiz,j@example.org,desk;night\r\n\"Li, Bo\",,\r\n,,\r\n",
+		"in Windows-1252":       "Name;Teams\r\nJos\xe9 Ruiz;desk, night\r\nLi, Bo;\r\n",
+		"as Unicode text":       utf16File("Full name\tTeam 1\tTeam 2\r\nJosé\u00a0Ruiz\tdesk\tnight\r\nLi, Bo\r\n"),
+		"naming its separator":  "sep=;\nFirst name;Name;Teams\nJosé;Ruiz;\"desk\nnight\"\n\n;Li, Bo;",
+		"with like headings":    "Name,Member #,Member,Name 2,Display name,Team name\nJosé Ruiz,1041,yes,Pepe,jr,\"desk,night,Desk\"\n\"Li, Bo\",1042,no,,bo,\n",
+		"from an old Macintosh": "Surname,Given name,Teams\rRuiz,José,desk|night|desk\rBo,\"Li,\",\r",
+	} {
+		table, err := readTable([]byte(file))
+		var got strings.Builder
+		for _, r := range table.rows {
+			fmt.Fprintf(&got, "%s %v; ", r.name, r.teams)
+		}
+		if err != nil || got.String() != want {
+			t.Errorf("%s: %q, %v", name, got.String(), err)
+		}
+	}
+}
+
+func TestATableWithNoHeadingHasNamesAndCards(t *testing.T) {
+	card := identity.NewDevice(identity.NewRecovery()).Card()
+	table, err := readTable([]byte("Ana," + card.String() + "\nBo\n"))
+	if err != nil || len(table.rows) != 2 || table.rows[0].card.Person != card.Person {
+		t.Fatalf("%+v, %v", table, err)
+	}
+	want := "\ufeffName,,Link\r\nAna," + card.String() + ",\r\nBo,,link\r\n"
+	if got := string(table.withLinks([]schema.NewMember{{}, {Link: "link"}})); got != want {
+		t.Errorf("with links: %q", got)
+	}
+}
+
+func namesakes(n int) string {
+	file := []byte("Name,Number")
+	for i := range n {
+		file = fmt.Appendf(file, "\nA,%d", i)
+	}
+	return string(file)
+}
+
+func TestABadTableIsRefusedWithItsLine(t *testing.T) {
+	card := identity.NewDevice(identity.NewRecovery()).Card().String()
+	for file, want := range map[string]string{
+		"":                             "names nobody",
+		"Name\n":                       "names nobody",
+		"PK\x03\x04\x00\x00":           "not text",
+		"Name,Teams\nAna,desk\n,desk":  "line 3",
+		"Name\nAna\nRuiz,Bo":           "line 3: one of its columns has no heading",
+		"Nom\nAna":                     "no heading",
+		"Member,Teams\nAna,desk":       "no column of names",
+		"Name,Email\nAna,a\nAna,a":     "lines 2 and 3",
+		"Ana,desk":                     "no heading",
+		"Name\n\"Ana":                  "cannot be read",
+		"Name,Card\nAna," + card[:99]:  "line 2",
+		"Name,Card\nAna,a@example.org": "line 2",
+		"Ana," + card + "\nBo," + card: "lines 1 and 2",
+		"Name,Team\nAna,a/b":           "line 2",
+		namesakes(MaxRows + 1):         "more than",
+	} {
+		if _, err := readTable([]byte(file)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.40q: %v", file, err)
+		}
+	}
+	if _, err := readTable([]byte(namesakes(MaxRows))); err != nil {
+		t.Error(err)
+	}
+}

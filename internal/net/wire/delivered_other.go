@@ -1,0 +1,7 @@
+//go:build !linux
+
+package wire
+
+import "net"
+
+func socketDelivered(net.Conn) bool { return false }

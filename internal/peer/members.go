@@ -1,0 +1,156 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+
+	"harborline/internal/app/people/members"
+	"harborline/internal/app/people/teams"
+	"harborline/internal/app/status/operator"
+	"harborline/internal/base/await"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// wireMembers follows wireParts, and connects the list of members and the teams.
+func (p *Peer) wireMembers(files members.Files) error {
+	*p.Teams = teams.Service{
+		Device: p.device, Node: p.node, Mesh: p.mesh, Life: p.life, Catalog: p.catalog, Names: p.Names, Ledger: p.ledger, Access: p.Access, Spaces: p.Spaces,
+		Suspensions: p.Members.Suspensions, Due: p.Teams.Due,
+	}
+	*p.Members = members.Service{
+		Device: p.device, Home: p.home, Mesh: p.mesh, Node: p.node, Upkeep: p.upkeep, Watchers: p.watchers,
+		Life: p.life, Self: p.Self, OwnList: p.ownList, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach,
+		Names: p.Names, Ledger: p.ledger, Access: p.Access, Invitations: p.Invitations, Teams: p.Teams, Files: files, Lapsed: await.NewBell(), Joins: await.NewBell(),
+	}
+	*p.enforcer = members.Enforcer{Device: p.device, Mesh: p.mesh, Node: p.node, Life: p.life, Ledger: p.ledger, Due: p.enforcer.Due}
+	p.Access.Lifts, p.Spaces.MemberList = p.Members.Lifts, p.Members.Joined
+	p.Joining.OwnListing, p.Joining.Vouches = p.Members.OwnListing, p.Members.Vouches
+	p.Invitations.Enlist, p.Invitations.Welcomed = p.Members.Enlist, p.Members.Welcomed
+	p.Operator.Hosting = p.Hosting
+	return p.Members.Resume()
+}
+
+func (p *Peer) runMembers() {
+	if p.role == mesh.RoleCommunity || p.Self.IsEveryday() {
+		p.life.Go(p.enforcer.Run)
+		p.life.Go(p.Members.TellOfLapses)
+	}
+	if p.Self.IsEveryday() {
+		p.life.Go(p.Teams.Run)
+		p.life.Go(p.Members.KeepTokens)
+	}
+}
+
+// tellMembers passes on what may leave a suspension, a team's change or a follow record owing. It must not wait.
+func (p *Peer) tellMembers(e replicate.Event) {
+	if e.Kind == replicate.RecordsAdded && (p.role == mesh.RoleCommunity || p.Self.IsEveryday()) {
+		p.enforcer.Due.Mark(e.Space)
+	}
+	if (e.Kind == replicate.RecordsAdded || e.Kind == replicate.FreshnessChanged) && p.Self.IsEveryday() { // A space without hosts catches up and is not current.
+		p.Teams.Due.Mark(e.Space)
+		if e.Kind == replicate.FreshnessChanged && p.Members.OwesFollowing(e.Space) {
+			p.upkeep.Mark(e.Space)
+		}
+	}
+}
+
+// heardOfMembers follows a change of the list.
+func (p *Peer) heardOfMembers() {
+	p.enforcer.Due.Ring()
+	p.Members.Lapsed.Ring()
+	if p.Self.IsEveryday() {
+		p.Members.Heard()
+	}
+}
+
+// resolvePerson reads someone in any of this person's spaces, or else on the list of members.
+func (c Combined) resolvePerson(ctx context.Context, who string) (identity.PersonID, error) {
+	person, err := c.Access.ResolveAmong(c.openSpaces(), who)
+	if schema.CodeOf(err) == schema.CodeNotFound && c.Members.Membership.Get() != nil {
+		return c.Members.Resolve(ctx, who)
+	}
+	return person, err
+}
+
+// Sees covers the spaces of every identity.
+func (c Combined) Sees(ctx context.Context, who string) (schema.Sight, error) {
+	c.awaitAliases()
+	person, err := c.resolvePerson(ctx, who)
+	if err != nil {
+		return schema.Sight{}, err
+	}
+	missed := c.unreachedSpaces(ctx)
+	out, err := c.Access.Sees(ctx, c.openSpaces(), person)
+	for _, m := range missed {
+		out.Unsure = append(out.Unsure, m.Name+": this device does not have it")
+	}
+	out.Name = cmp.Or(out.Name, c.Members.NameOf(ctx, person))
+	return out, err
+}
+
+// RemoveFromTeam also says if this device may lack one of the team's spaces.
+func (c Combined) RemoveFromTeam(ctx context.Context, req schema.TeamMemberRequest) (schema.TeamChange, error) {
+	lacking := c.lackingSpaces(ctx, req.Waiting)
+	out, err := c.Teams.Remove(ctx, req)
+	return out, cmp.Or(err, lacking)
+}
+
+// Revoke goes on into a team's spaces, if it takes someone out of the team's own.
+func (c Combined) Revoke(ctx context.Context, req schema.RevokeRequest) (schema.Revocation, error) {
+	team, isTeam := c.Teams.Named(req.Scope)
+	if !isTeam || req.DryRun {
+		return c.Access.Revoke(ctx, req)
+	}
+	lacking := c.lackingSpaces(ctx, req.Waiting)
+	out, err := c.Access.Revoke(ctx, req)
+	if len(out.Lost) == 0 {
+		return out, err
+	}
+	return out, cmp.Or(err, c.Teams.TakeOut(ctx, team, out.Lost, req.Waiting), lacking)
+}
+
+func (c Combined) lackingSpaces(ctx context.Context, w schema.Waiting) error {
+	if w.NoWait {
+		return nil
+	}
+	c.awaitMail(ctx)
+	if len(c.unreachedIn(ctx, c.Peer)) == 0 && c.Joining.CountNotices() == 0 && !c.device.Chain().IsConfined() {
+		return nil
+	}
+	return schema.Errorf(schema.CodeTimeout, "that is done in the team's spaces that this device has, but it lacks some of your spaces").
+		WithHint("any lead's device that has the others does the same there once it is online")
+}
+
+// credentials returns what shows a host that a space of this identity's is a member's. An alias never shows a listing.
+func (p *Peer) credentials(ctx context.Context, space [32]byte) ([]byte, *mesh.Voucher) {
+	if p.Self.IsAlias {
+		return nil, p.Members.VoucherFor(ctx, space, p.everyday().Members)
+	}
+	return p.Members.OwnListing(), nil
+}
+
+// takesOn reports whether this community peer hosts a space that it is offered.
+func (p *Peer) takesOn(offer replicate.Offer) bool {
+	settings := p.home.Settings.Get()
+	return operator.TakesOn(settings, offer.Owners) && (settings.Policy.Restricted ||
+		p.mesh.IsOfMembers(offer.Space, offer.Signers, offer.By) || settings.Policy.ForAnyone && p.mesh.IsKnownToHostForAnyone())
+}
+
+// NetworkHealth asks every community peer how it is. On a device that takes a keeper.
+func (p *Peer) NetworkHealth(ctx context.Context) (schema.Network, error) {
+	if p.role != mesh.RoleCommunity {
+		return p.Members.NetworkHealth(ctx)
+	}
+	return p.Monitor.AddTo(ctx, p.Network.Describe())
+}
+
+// healthForKeeper encodes that for a keeper's device.
+func (p *Peer) healthForKeeper(ctx context.Context) []byte {
+	network, _ := p.NetworkHealth(ctx) // It fails only on a device.
+	report, _ := json.Marshal(network) // It has only numbers and strings.
+	return report
+}

@@ -1,0 +1,35 @@
+# Tests that fail by chance
+
+## The problem
+
+A commit passed all of CI once, and failed it the next time. A source's code is drawn from a list of 7,776 words, and the check for jargon found "blob" in it.
+About 600 tests of whole peers still run in real time, so even a rare failure in each makes CI unreliable.
+
+## How to find them
+
+| Method | CPU for one pass of `internal/peer` and its neighbours | What it found |
+|---|---|---|
+| CI's own stages, with the race detector, four at once on 8 cores | 28 minutes of those cores, with the browser tests | Two races in one pass, and one failure that only showed the lack of CPU |
+| No race detector, and ten processes of eight tests each on the same cores | 5 to 9 minutes | Two races in six passes, and a test that a change had broken |
+| Reading each new test for random input | None | A search for five letters in base64, which by calculation failed 1 to 2% of CI's runs |
+
+Most of these races are between a job that wakes on a timer and a request. The longer a request takes, the likelier they are. Crowding the cores makes requests slow at no cost in CPU, which the race detector does not.
+Once a test has failed, hundreds of runs of it alone, 25 to 60 at once on 8 cores, usually show it again within three minutes.
+
+## What they were
+
+| Test | Failures in such runs | Cause | Change |
+|---|---|---|---|
+| `TestANameThatWasChangedBeforeAMoveToMoreReadersIsBlankedThere` | 1 of 320 | The product's. A decline puts a blanked name back and then dismisses the edit. Between the two, the watcher blanked the name again | The two take turns. A new test forces the order |
+| `TestAnUpdateThatAnEarlierReleaseSignedAsItsLinkDiedGoesThroughTheDoor` | 36 of 300 | The test's. Its update could reach a colleague once the host had stopped | Colleagues are stopped too. 2 of 100 still failed at another line, in runs of over 20 s that were not traced |
+| `TestNoWayOutPassesADoubt` | Seen once | The test's. A write is refused while a job meets damage in its space | It waits for the repair |
+| `TestAnEditWhoseMoveCrossedAnErasureWaitsForReview` | 1 of 2,100 | Not found. The moved copy was deleted, and nothing was kept for review | None. It is a known issue |
+| `TestAFileOfTheSameSizeIsNotTakenForTheCopyOfAnErasedText` | Seen once in CI, and in none of about 370 | Not found | None. It is a known issue |
+| `TestAFaxIsDrawnInTheSandbox` | Seen once in CI | It passed the parser's limit of 60 s, on cores that it shared with a package of ten minutes | That package has a stage of its own, and this one is in a stage that runs one at a time |
+
+## What was not done
+
+- **Running a failed test again** would hide faults such as the first.
+- **Moving every test to virtual time** would end the races with timers, but also the only runs that show them. Such tests also run one after another, so CI would take longer.
+
+CI now runs four tests of whole peers at once on a stage's four cores, where it ran eight. Its untimed stages come after the timed ones, where they ran beneath them, which makes it some minutes longer. Whether either makes failures rarer was not measured.
