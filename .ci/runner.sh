@@ -1,5 +1,7 @@
 # Sourced by .ci/run and .ci/gate: runs stages side by side, and reports on them.
 
+. .ci/scratch.sh
+
 lint_version=v2.16.0
 tools="$PWD/bin/golangci-lint-$lint_version"
 [ -x "$tools/golangci-lint" ] || GOBIN="$tools" go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$lint_version"
@@ -7,13 +9,16 @@ export PATH=$tools:$PATH
 
 mapfile -t cores < <(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status | tr , '\n' | while IFS=- read -r from to; do seq "$from" "${to:-$from}"; done)
 logs=$(mktemp -d)
-trap 'rm -rf "$logs"' EXIT
+# The output of each stage that fails stays here until the next run, with the pictures of its browser tests.
+failures=$PWD/bin/failures
+rm -rf "$failures"
 touch "$logs/.all" "$logs/.times"
-export logs core_list="${cores[*]}" cores_per_stage=4 started=$EPOCHSECONDS
+export logs failures core_list="${cores[*]}" cores_per_stage=4 started=$EPOCHSECONDS
 
 # run_stage NAME COMMAND [PREFIX...] runs one stage, under a prefix such as taskset.
 run_stage() {
 	local outcome=passed began=$((EPOCHSECONDS - started)) TIMEFORMAT='%0R %0U %0S' wall user system
+	local -x HARBORLINE_FAILURES=$failures/$1
 	{ time "${@:3}" bash -euo pipefail -c "$2" >"$logs/$1" 2>&1 </dev/null || outcome=FAILED; } 2>"$logs/$1.time"
 	read -r wall user system < <(tail -n 1 "$logs/$1.time")
 	{
@@ -23,7 +28,7 @@ run_stage() {
 		printf '%-20s %-7s %7d %7d %7d\n' "$1" "$outcome" "$began" "$wall" $((user + system)) >>"$logs/.times"
 	} >>"$logs/.all"
 	echo "$1 $outcome in $wall s, with $((user + system)) s of CPU"
-	[ "$outcome" = passed ]
+	[ "$outcome" = passed ] || { mkdir -p "$HARBORLINE_FAILURES" && cp "$logs/$1" "$HARBORLINE_FAILURES/output.txt" && false; }
 }
 
 # run_on_own_cores NAME COMMAND runs a stage on the cores of its slot, which xargs names.
@@ -50,7 +55,7 @@ report() {
 	sort -k4,4nr "$logs/.times" | awk -v wall=$((EPOCHSECONDS - started)) -v cores=${#cores[@]} \
 		'{ print; cpu += $5 } END { printf "%d stages took %d s, and %d s of CPU on %d cores\n\n", NR, wall, cpu, cores }'
 	if grep '^== .* FAILED' "$logs/.all"; then
-		df -h "$logs" "$(go env GOCACHE)" # On a full disk, a stage fails without a word.
+		echo "their output is in $failures"
 		exit 1
 	fi
 	[ "$status" = 0 ] || { echo "some stages did not end" && exit 1; }

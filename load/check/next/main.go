@@ -63,13 +63,11 @@ func build(ctx context.Context, root string, edits []overlay.Edit, program strin
 	if err != nil {
 		return fmt.Errorf("%w: update load/check/next/release.go", err)
 	}
-	file, err := overlay.Write(changed, filepath.Dir(program))
-	if err != nil {
+	const tool = "./cmd/harborline-load"
+	if err := overlay.Prepare(ctx, root, tool); err != nil {
 		return err
 	}
-	cmd := exec.CommandContext(ctx, "go", "build", "-overlay", file, "-o", program, "./cmd/harborline-load")
-	cmd.Dir, cmd.Stderr = root, os.Stderr
-	return cmd.Run()
+	return overlay.Build(ctx, root, changed, "-o", program, tool)
 }
 
 type figure struct{ Count, Late int }

@@ -44,8 +44,8 @@ func Apply(root string, edits []Edit) (map[string]string, error) {
 	return changed, nil
 }
 
-// Write puts changed files in dir, and returns the value for go build's -overlay.
-func Write(changed map[string]string, dir string) (string, error) {
+// write puts changed files in dir, and returns the value for go build's -overlay.
+func write(changed map[string]string, dir string) (string, error) {
 	replace := map[string]string{}
 	for path, text := range changed {
 		replace[path] = filepath.Join(dir, fmt.Sprintf("%d.go", len(replace)))

@@ -3,12 +3,12 @@ package main
 import (
 	"go/parser"
 	"go/token"
-	"os/exec"
 	"path"
 	"slices"
 	"testing"
 
 	"harborline/load/check"
+	"harborline/load/check/overlay"
 	"harborline/tools/slow"
 )
 
@@ -28,23 +28,20 @@ func TestEveryBugStillFitsTheSource(t *testing.T) {
 
 func TestEveryBugCompiles(t *testing.T) {
 	slow.Test(t)
-	root, err := moduleRoot(t.Context())
+	root, err := overlay.Root(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
+	if err := overlay.Prepare(t.Context(), root, "./cmd/harborline-load"); err != nil {
+		t.Fatal(err)
+	}
 	for _, b := range bugs {
-		overlay, err := b.overlay(root, t.TempDir())
-		if err != nil {
-			t.Fatal(err)
-		}
-		args := []string{"build", "-gcflags=-N -l", "-overlay", overlay} // Optimising takes most of the time.
+		args := []string{"-gcflags=-N -l"} // Optimising takes most of the time.
 		for _, e := range b.edits {
 			args = append(args, "./"+path.Dir(e.file))
 		}
-		build := exec.CommandContext(t.Context(), "go", args...)
-		build.Dir = root
-		if out, err := build.CombinedOutput(); err != nil {
-			t.Errorf("%s: %v\n%s", b.name, err, out)
+		if err := b.build(t.Context(), root, args...); err != nil {
+			t.Errorf("%s: %v", b.name, err)
 		}
 	}
 }

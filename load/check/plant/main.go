@@ -30,10 +30,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/load/check"
+	"harborline/load/check/overlay"
 )
 
 //go:embed workload.json
 var workload []byte
+
+// buildsAtOnce bounds the disk that the builds' caches take.
+const buildsAtOnce = 4
 
 // control is the run with nothing planted.
 var control = bug{name: "no-bug"}
@@ -59,9 +63,18 @@ func main() {
 	}
 }
 
-func plantAll(ctx context.Context, chosen []bug, parallel, port int) error {
-	root, err := moduleRoot(ctx)
+func plantAll(ctx context.Context, chosen []bug, parallel, port int) (err error) {
+	root, err := overlay.Root(ctx)
 	if err != nil {
+		return err
+	}
+	tools, err := os.MkdirTemp("", "plant")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(tools)) }()
+	// The runs are judged by deadlines, so none starts while a compiler is at work.
+	if err := buildAll(ctx, root, chosen, tools); err != nil {
 		return err
 	}
 	var wrong atomic.Int32
@@ -69,7 +82,7 @@ func plantAll(ctx context.Context, chosen []bug, parallel, port int) error {
 	group.SetLimit(max(1, parallel))
 	for i, b := range chosen {
 		group.Go(func() error {
-			report, err := b.run(ctx, root, port+100*i)
+			report, err := b.run(ctx, root, filepath.Join(tools, b.name), port+100*i)
 			outcome, ok := b.outcome(report, err)
 			if !ok {
 				wrong.Add(1)
@@ -85,6 +98,25 @@ func plantAll(ctx context.Context, chosen []bug, parallel, port int) error {
 		return fmt.Errorf("%d of %d runs did not end as they should", n, len(chosen))
 	}
 	return nil
+}
+
+// buildAll builds the load tool with each bug, and puts it in dir under the bug's name.
+func buildAll(ctx context.Context, root string, chosen []bug, dir string) error {
+	const tool = "./cmd/harborline-load"
+	if err := overlay.Prepare(ctx, root, tool); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(buildsAtOnce)
+	for _, b := range chosen {
+		group.Go(func() error {
+			if err := b.build(ctx, root, "-o", filepath.Join(dir, b.name), tool); err != nil {
+				return fmt.Errorf("%s: %w", b.name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 func choose(names []string) ([]bug, error) {
@@ -116,23 +148,14 @@ func deal(all []bug, share, shares int) (dealt []bug, err error) {
 	return dealt, nil
 }
 
-// run builds the load tool with the bug, and returns its verdicts.
-func (b bug) run(ctx context.Context, root string, port int) (report check.Report, err error) {
+// run plays a workload with the load tool that has the bug, and returns its verdicts.
+func (b bug) run(ctx context.Context, root, tool string, port int) (report check.Report, err error) {
 	dir, err := os.MkdirTemp("", "plant")
 	if err != nil {
 		return report, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	overlay, err := b.overlay(root, dir)
-	if err != nil {
-		return report, err
-	}
-	tool, file := filepath.Join(dir, "harborline-load"), filepath.Join(dir, "workload.json")
-	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", tool, "./cmd/harborline-load")
-	build.Dir = root
-	if out, err := build.CombinedOutput(); err != nil {
-		return report, fmt.Errorf("building: %w\n%s", err, out)
-	}
+	file := filepath.Join(dir, "workload.json")
 	if name, needed := needsWorkload[b.name]; needed {
 		file = filepath.Join(root, "workloads", name)
 	} else if err := os.WriteFile(file, workload, 0o600); err != nil {

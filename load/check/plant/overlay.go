@@ -7,8 +7,6 @@ import (
 	"harborline/load/check/overlay"
 )
 
-func moduleRoot(ctx context.Context) (string, error) { return overlay.Root(ctx) }
-
 // sources returns the files that the bug changes, by their absolute paths.
 func (b bug) sources(root string) (map[string]string, error) {
 	var edits []overlay.Edit
@@ -22,11 +20,11 @@ func (b bug) sources(root string) (map[string]string, error) {
 	return changed, nil
 }
 
-// overlay writes the changed files to dir, and returns the value for go build's -overlay.
-func (b bug) overlay(root, dir string) (string, error) {
+// build runs go build on the source with the bug in it.
+func (b bug) build(ctx context.Context, root string, args ...string) error {
 	changed, err := b.sources(root)
 	if err != nil {
-		return "", err
+		return err
 	}
-	return overlay.Write(changed, dir)
+	return overlay.Build(ctx, root, changed, args...)
 }

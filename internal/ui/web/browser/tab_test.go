@@ -9,6 +9,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/emulation"
@@ -96,7 +98,7 @@ func startBrowser(t *testing.T, who string, more ...chromedp.ExecAllocatorOption
 	b.ctx, _ = chromedp.NewContext(allocator)
 	t.Cleanup(func() {
 		if t.Failed() {
-			b.save("failed-" + t.Name() + "-" + who)
+			b.saveFailure(who)
 		}
 		stop()
 		b.mu.Lock()
@@ -355,6 +357,21 @@ func (b *tab) inspect(name string) {
 func (b *tab) save(name string) {
 	if *shots != "" {
 		b.check(os.WriteFile(filepath.Join(*shots, name+".png"), must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))(b.t), 0o600))
+	}
+}
+
+// saveFailure keeps a picture of the page that a failed test ended on.
+func (b *tab) saveFailure(who string) {
+	folder := cmp.Or(*shots, os.Getenv("HARBORLINE_FAILURES"))
+	if folder == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, time.Minute)
+	defer cancel()
+	picture, err := chromedp.Run(ctx, chromedp.CaptureScreenshot())
+	name := url.PathEscape("failed-"+b.t.Name()+"-"+who) + ".png"
+	if err := errors.Join(err, os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, name), picture, 0o600)); err != nil {
+		b.t.Logf("no picture of %s's page: %v", who, err)
 	}
 }
 
