@@ -87,10 +87,11 @@ func (c council) wantHosts(names ...string) {
 		want = append(want, dev(name).ID())
 	}
 	sameIDs(c.t, "the hosts", c.g.Hosts(), want)
+	random := rand.New(rand.NewPCG(1, 1))
 	for range 20 {
 		g := must(New(c.g.At(0)))
 		for g.Len() < c.g.Len() {
-			_ = g.Add(c.g.At(rand.N(c.g.Len()))) // It may be held, or lack its past.
+			_ = g.Add(c.g.At(random.IntN(c.g.Len()))) // It may be held, or lack its past.
 		}
 		sameIDs(c.t, "the hosts in another order", g.Hosts(), want)
 		sameIDs(c.t, "the members in another order", g.Members(), c.g.Members())

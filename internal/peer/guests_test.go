@@ -229,9 +229,6 @@ func TestAShareEndsAndTakesTheCopy(t *testing.T) {
 			s.reporter.AwaitText(storyDoc, "His last word.\n")
 			until(t, "the copy to go", func() bool { return len(must(s.editor.List(t.Context(), s.group, client.ListOptions{}))(t)) == 0 })
 		},
-		"on its date": func(t *testing.T, s sharedStory) {
-			must(s.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: story, Who: "gus", Level: client.Read, Until: time.Now().Add(3 * time.Second)}))(t)
-		},
 		"by a deletion that is undone before an admin hears of it": func(t *testing.T, s sharedStory) {
 			s.editor.Stop()
 			before := must(s.reporter.Stat(t.Context(), story))(t)
@@ -267,6 +264,14 @@ func TestAShareEndsAndTakesTheCopy(t *testing.T) {
 			s.awaitEnd(t)
 		})
 	}
+}
+
+func TestAShareEndsOnItsDateAndTakesTheCopy(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		s := shareStory(t, client.Write)
+		must(s.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "gus", Level: client.Read, Until: time.Now().Add(3 * time.Second)}))(t)
+		s.awaitEnd(t)
+	})
 }
 
 func TestErasingAMovedDocumentReachesTheCopyThatAGuestHad(t *testing.T) {

@@ -178,6 +178,8 @@ func (y *wordplay) setAway(p *testnet.Peer, away bool) {
 
 // agree waits until all have sent their work, and list the same single version.
 func (y *wordplay) agree() {
+	// How often it asks depends on timing, so it does not draw from the play's own source.
+	settlers := rand.New(rand.NewPCG(uint64(len(y.cut)), 1))
 	testnet.Eventually(y.T, "all to agree", func() error {
 		versions := map[string]bool{}
 		for _, p := range y.writers {
@@ -186,7 +188,7 @@ func (y *wordplay) agree() {
 			if len(stories) != 1 || status.Spaces[0].Unsaved > 0 || status.Spaces[0].State != client.InSync {
 				return fmt.Errorf("%s lists %+v with %+v: %w", p.Self.Name, stories, status.Spaces[0], err)
 			} else if len(stories[0].Concurrent) > 0 {
-				_, err := y.writers[rand.IntN(len(y.writers))].Settle(y.Context(), client.Doc{Scope: stories[0].Scope, Resource: stories[0].Resource}, local)
+				_, err := y.writers[settlers.IntN(len(y.writers))].Settle(y.Context(), client.Doc{Scope: stories[0].Scope, Resource: stories[0].Resource}, local)
 				return fmt.Errorf("it had several heads: %w", err)
 			}
 			versions[fmt.Sprint(stories[0].Version, len(copies), len(y.waiting(p)))] = true

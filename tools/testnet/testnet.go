@@ -40,8 +40,9 @@ type Peer struct {
 	Server  *api.Server
 
 	t testing.TB
-	// api is set in virtual time.
-	api *memoryAPI
+	// In virtual time, api stands in for the socket, and memory for the machine's shared memory.
+	api    *memoryAPI
+	memory crashfs.Memory
 }
 
 // New makes a peer that knows of some community peers, and does not start it. The first of them admits a new community peer.

@@ -2,11 +2,14 @@ package testnet
 
 import (
 	"context"
+	"flag"
+	"hash/crc32"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"harborline/client"
@@ -24,6 +27,8 @@ const (
 	// lastTimer is how long the goroutines of a stopped peer have to end.
 	lastTimer = time.Minute
 )
+
+var keySeed = flag.Uint64("key-seed", 0, "draw other keys in the tests that run in virtual time")
 
 // booted is when virtual time begins.
 var booted = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -46,12 +51,20 @@ func Virtual(t *testing.T, test func(*testing.T)) {
 		t.Fatal("another test is running in virtual time: remove t.Parallel")
 	}
 	defer inMemory.Store(nil)
+	seedKeys(t)
 	today := time.Now() // Files have real dates.
 	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(today))
 		t.Cleanup(func() { time.Sleep(lastTimer) })
 		test(t)
 	})
+}
+
+// seedKeys makes a test draw the same random bytes for its keys each time, since IDs break ties.
+func seedKeys(t *testing.T) {
+	t.Helper()
+	seed := uint64(crc32.ChecksumIEEE([]byte(t.Name())))
+	cryptotest.SetGlobalRandom(t, seed+*keySeed)
 }
 
 // RunVirtual runs a subtest in [Virtual]. The subtest must make its own peers.
@@ -128,6 +141,9 @@ func (p *Peer) startInMemory() (err error) {
 	config := p.Config
 	if config.Uptime == nil {
 		config.Uptime = func() (string, time.Duration) { return "virtual", time.Since(booted) }
+	}
+	if config.Memory == nil { // The real one is found by the peer's ID, which every run of the test has.
+		config.Memory = &p.memory
 	}
 	if config.Network == nil {
 		config.Network = TCP{}

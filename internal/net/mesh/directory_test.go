@@ -29,9 +29,10 @@ func TestGossipMergesAlikeInAnyOrder(t *testing.T) {
 		advertised(b, 5, "b:1"), dead(advertised(b, 5, "b:1")), advertised(b, 4, "b:2"),
 	}
 	var first *view
+	random := rand.New(rand.NewPCG(1, 1))
 	for range 50 {
 		d := emptyDirectory()
-		for _, i := range rand.Perm(len(heard)) {
+		for _, i := range random.Perm(len(heard)) {
 			ok(t, d.merge(heard[i:i+1]))
 		}
 		if first == nil {

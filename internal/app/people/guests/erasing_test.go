@@ -28,6 +28,10 @@ func TestARoundWithSomethingToEraseDoublesNoParagraphEither(t *testing.T) {
 }
 
 func TestAnErasureWaitsForNobodyAndLeavesTheCopyAbleToGoOn(t *testing.T) {
+	testnet.Virtual(t, testAnErasureWaitsForNobodyAndLeavesTheCopyAbleToGoOn)
+}
+
+func testAnErasureWaitsForNobodyAndLeavesTheCopyAbleToGoOn(t *testing.T) {
 	s := newHeldShare(t)
 	v := s.editor.Running.Guests.Vault
 	shared := must(v.Stat(s.ours.Scope, s.ours.Resource, item.ID{}))(t).Version
