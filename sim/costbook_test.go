@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -22,8 +23,8 @@ var updateCosts = flag.Bool("update-costs", false, "have TestCosts write its fig
 const (
 	costFile    = "testdata/costs.txt"
 	costCommand = "go test ./sim -run TestCosts -update-costs"
-	// A figure may rise by this share, and by half of the last digit that the file has.
-	allowedRise, rounding = 0.05, 0.0005
+	// A figure may change by this share, and by half of the last digit that the file has.
+	allowedChange, rounding = 0.05, 0.0005
 )
 
 // costKinds are the columns of the file, in the order of costMeter.totals.
@@ -74,14 +75,14 @@ type costRow struct {
 	figures        [len(costKinds)]float64
 }
 
-// risesFrom describes each figure that is too far above the one that was recorded.
-func (r costRow) risesFrom(recorded costRow) (rises []string) {
+// changesFrom describes each figure that is too far from the one that was recorded. A gain that is not recorded could be lost again unseen.
+func (r costRow) changesFrom(recorded costRow) (changes []string) {
 	for i, figure := range r.figures {
-		if was := recorded.figures[i]; figure > was*(1+allowedRise)+rounding {
-			rises = append(rises, fmt.Sprintf("%s for each %s rose from %.3f to %.3f", costKinds[i], r.unit, was, figure))
+		if was := recorded.figures[i]; math.Abs(figure-was) > was*allowedChange+rounding {
+			changes = append(changes, fmt.Sprintf("%s for each %s went from %.3f to %.3f", costKinds[i], r.unit, was, figure))
 		}
 	}
-	return rises
+	return changes
 }
 
 // costBook is the content of the file.
@@ -122,25 +123,25 @@ func (b *costBook) settle(t *testing.T, now costRow) {
 	t.Helper()
 	t.Logf("%.3f", now.figures)
 	same := func(r costRow) bool { return r.scenario == now.scenario }
-	var rises []string
+	var changes []string
 	if at := slices.IndexFunc(b.rows, same); at < 0 {
-		rises = []string{"it has no row in " + costFile}
+		changes = []string{"it has no row in " + costFile}
 	} else {
-		rises = now.risesFrom(b.rows[at])
+		changes = now.changesFrom(b.rows[at])
 	}
 	b.rows = append(slices.DeleteFunc(b.rows, same), now)
 	if *updateCosts {
-		for _, rise := range rises {
-			fmt.Printf("%s: %s\n", now.scenario, rise)
+		for _, change := range changes {
+			fmt.Printf("%s: %s\n", now.scenario, change)
 		}
-	} else if len(rises) > 0 {
-		t.Errorf("%s.\nIf that is worth it, run `%s`, and give the reason in the commit.", strings.Join(rises, ";\n"), costCommand)
+	} else if len(changes) > 0 {
+		t.Errorf("%s.\nIf that is worth it, run `%s`, and give the reason in the commit.", strings.Join(changes, ";\n"), costCommand)
 	}
 }
 
 func (b *costBook) write(t *testing.T) {
 	t.Helper()
-	text := bytes.NewBufferString("# What all peers together spend on one unit of work. TestCosts fails if a figure rises by over 5%.\n" +
+	text := bytes.NewBufferString("# What all peers together spend on one unit of work. TestCosts fails if a figure changes by over 5%.\n" +
 		"# To record a gain, or a cost that is worth it: " + costCommand + "\n")
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "scenario\tunit\t%s\n", strings.Join(costKinds[:], "\t"))
@@ -159,11 +160,15 @@ func (b *costBook) write(t *testing.T) {
 	}
 }
 
-func TestOnlyARiseOfOverFivePercentFails(t *testing.T) {
+func TestOnlyAChangeOfOverFivePercentFails(t *testing.T) {
 	recorded, _ := parseCostRow("peak delivery 100 100 100 100 0 0 1 1 1")
-	now, _ := parseCostRow("peak delivery 105 105.1 50 100 0.0004 0.002 1 1 1")
-	want := []string{"bytes for each delivery rose from 100.000 to 105.100", "locks for each delivery rose from 0.000 to 0.002"}
-	if got := now.risesFrom(recorded); !slices.Equal(got, want) {
-		t.Errorf("the rises are %q", got)
+	now, _ := parseCostRow("peak delivery 105 105.1 94.9 95 0.0004 0.002 1 1 1")
+	want := []string{
+		"bytes for each delivery went from 100.000 to 105.100",
+		costKinds[2] + " for each delivery went from 100.000 to 94.900",
+		"locks for each delivery went from 0.000 to 0.002",
+	}
+	if got := now.changesFrom(recorded); !slices.Equal(got, want) {
+		t.Errorf("the changes are %q", got)
 	}
 }

@@ -129,7 +129,7 @@ func TestANewKeyPassesItsMakersBacklog(t *testing.T) {
 	older := envelopes(n.hosts[0]) - envelopes(n.owner) // The owner no longer keeps those.
 	w.must(n.remove(n.owner, n.cam, n.root))
 	epochs := n.owner.node.Reader.Items(n.id, n.root, item.Epoch)
-	w.within(time.Second, "a host has every envelope", func() bool { return envelopes(n.hosts[0]) >= older+envelopes(n.owner) })
+	w.within(300*time.Millisecond, "a host has every envelope", func() bool { return envelopes(n.hosts[0]) >= older+envelopes(n.owner) })
 	w.run(100 * time.Millisecond)
 	for _, p := range staff {
 		if len(p.node.Reader.Envelopes(n.id, epochs[len(epochs)-1], p.id)) != 1 {

@@ -10,7 +10,8 @@ hosts, (ed, al, sam) = network(3, "ed", "al", "sam"); s = newsroom(ed, (al, "adm
 link = al.json("invite", s)["link"]; al.stop()
 if not CONTROL: need(sam.json("join", link, "--timeout", "2s").get("waiting"), "the acceptance waits for the inviter")
 admit(ed, sam, s, "write"); until(lambda: sam.has(f"{s}:welcome", b"welcome"), "Sam reads", 20)
-need(not ed.json("offboard", sam.card, "--yes", "--only-mine")["left"], "offboard leaves nothing")  # Exit 0: confirmed.
+mine = ["--only-mine"] * ("--only-mine" in ed.say("offboard", "--help")[1])  # Earlier releases lack the flag.
+need(not ed.json("offboard", sam.card, "--yes", *mine)["left"], "offboard leaves nothing")  # Exit 0: confirmed.
 ed.put(f"{s}:after", b"about Sam"); time.sleep(5); need(not sam.has(f"{s}:after", b"about Sam"), "Sam is out")
 al.start()
 verdict([f"the offboarded Sam reads a document from after his removal; can says {ed.say('can', sam.person, 'write', s)[1]!r}"] if within(30, lambda: sam.has(f"{s}:after", b"about Sam")) else [],

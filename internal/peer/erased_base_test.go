@@ -43,7 +43,7 @@ func (c *colleagues) awaitWithout(p *testnet.Peer, doc string, names ...string) 
 	})
 }
 
-func TestAMergeAsksAboutACutIfEachSideErasedTheBase(t *testing.T) {
+func TestKnownIssueAMergeOnlyAsksAboutACutIfEachSideErasedTheBase(t *testing.T) {
 	n := newAdmins(t)
 	base := n.begin(twoSources)
 	n.apart(func() {
@@ -89,7 +89,12 @@ func TestACutFollowsAMoveThoughItsBaseWasErased(t *testing.T) {
 			if to == "wide" && name == "it is moved and edited offline" { // That is refused.
 				continue
 			}
-			t.Run(name+" to "+to, func(t *testing.T) {
+			// Only Ben's device has the base, and he may not write there.
+			title, nameStays := name+" to "+to, to == "wide" && name == "the eraser moves it"
+			if nameStays {
+				title = "known issue: " + title
+			}
+			t.Run(title, func(t *testing.T) {
 				n := newAdmins(t)
 				if n.withDesk(); to == "wide" {
 					newSpace(t, n.ana, to, n.host)
@@ -100,7 +105,7 @@ func TestACutFollowsAMoveThoughItsBaseWasErased(t *testing.T) {
 				if name == "it is moved and edited offline" { // The story stays where it was, and his edit waits.
 					review(t, n.ana, n.awaitHeld(there, strings.Replace(twoSources, "okonkwo", "[...]", 1)+"\nMore.\n"), true)
 				}
-				if to == "wide" && name == "the eraser moves it" { // Only Ben's device has the base, and he may not write there.
+				if nameStays {
 					n.wantAskedAndClosed(there, withoutPilot, "okonkwo")
 					return
 				}

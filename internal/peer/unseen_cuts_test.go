@@ -174,7 +174,7 @@ func TestAWinnerWhoseNameIsBlankedIsKeptWhole(t *testing.T) {
 }
 
 // Ben's device is gone again before it can merge, and no other has the base.
-func TestAMergeAsksAboutACutWhoseThinnedBaseNobodyHas(t *testing.T) {
+func TestKnownIssueAMergeOnlyAsksAboutACutWhoseThinnedBaseNobodyHas(t *testing.T) {
 	n := newColleagues(t)
 	origin := n.begin("One.\n\nNotes:\n")
 	doc, base := client.Doc{Scope: "news", Resource: n.stat(n.ana, "news:story.md").Resource}, origin
@@ -238,7 +238,7 @@ func cutAcrossErasure(t *testing.T, n *colleagues, story string, his ...string) 
 	must(n.ana.Settle(t.Context(), testnet.Doc("news:story.md"), local))(t)
 }
 
-func TestAMergeAsksAboutACutWhoseBaseWasErased(t *testing.T) {
+func TestKnownIssueAMergeOnlyAsksAboutACutWhoseBaseWasErased(t *testing.T) {
 	const handle = "The tip came from Petrov.\n\nThe files came from robinquill.\n"
 	titled := strings.Replace(twoNames, "Quill", "Prof. Quill", 1)
 	for name, texts := range map[string][]string{
@@ -257,7 +257,7 @@ func TestAMergeAsksAboutACutWhoseBaseWasErased(t *testing.T) {
 	}
 }
 
-func TestAMergeAsksAboutACutHoweverItsBaseWasErased(t *testing.T) {
+func TestKnownIssueAMergeOnlyAsksAboutACutHoweverItsBaseWasErased(t *testing.T) {
 	const plain = "The port paid twice.\n\nThe files came from robinquill.\n"
 	const named, vague, safe = plain + "\nAsk Petrov.\n", plain + "\nAsk the tall clerk.\n", plain + "\nAsk the staff.\n"
 	for name, c := range map[string]struct {

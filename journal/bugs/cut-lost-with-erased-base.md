@@ -17,4 +17,4 @@ Only the rule of capitals applies if there is no note: after an erasure by relea
 
 Since then, [the edit's own device settles it](../own-work-first.md), and has the base. If it could not, a join asks the writers and blanks nothing. The note and the rule of capitals remain only for an edit that follows a move or is accepted.
 
-Tests: `TestAnOfflineRedactionHoldsThoughItsBaseWasErasedWithNoNote`, `TestAMergeAsksAboutACutWhoseBaseWasErased`, `TestACutFollowsAMoveThoughItsBaseWasErased`.
+Tests: `TestAnOfflineRedactionHoldsThoughItsBaseWasErasedWithNoNote`, `TestKnownIssueAMergeOnlyAsksAboutACutWhoseBaseWasErased`, `TestACutFollowsAMoveThoughItsBaseWasErased`.

@@ -8,4 +8,4 @@ Her device now keeps the base whenever it has built on it unseen. Devices withou
 
 That last join could not see the cut of a word that was typed in the thinned saves and taken out in the first save after them. It happened if her device sent its work and was gone within about 6 s. The first version after the gap now stands in for the base: whatever it has and her text lacks is blanked, and both texts get a conflict copy. That also blanks what the colleague typed later in the same spell.
 
-Tests: `TestANameThatWasCutOfflineStaysOutThoughItsBaseWasThinned`, `TestAMergeAsksAboutACutWhoseThinnedBaseNobodyHas`.
+Tests: `TestANameThatWasCutOfflineStaysOutThoughItsBaseWasThinned`, `TestKnownIssueAMergeOnlyAsksAboutACutWhoseThinnedBaseNobodyHas`.

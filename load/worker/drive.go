@@ -153,11 +153,13 @@ func (m *member) write(ctx context.Context, id int32) {
 // excuses reports whether the plan accounts for a write that has just failed. Only parking excuses a timeout.
 func (w *worker) excuses(id plan.WriteID, failure error) bool {
 	now, write := w.now(), w.plan.Writes[id]
-	if w.plan.MayBeParked(w.plan.Scopes[w.plan.ScopeOf(id)].Space, write.Author, plan.Span{From: write.At, To: now}) {
+	code := client.CodeOf(failure)
+	if (code == client.CodeUpgrade || code == client.CodeTimeout) &&
+		w.plan.MayBeParked(w.plan.Scopes[w.plan.ScopeOf(id)].Space, write.Author, plan.Span{From: write.At, To: now}) {
 		return true
 	}
 	return now < write.At+timeout &&
-		(w.plan.Interrupted(id, now) || w.plan.Premature(id) && client.CodeOf(failure) == client.CodeUnavailable)
+		(w.plan.Interrupted(id, now) || w.plan.Premature(id) && code == client.CodeUnavailable)
 }
 
 func (m *member) change(ctx context.Context, id int32) {
