@@ -25,8 +25,8 @@ const (
 	nearBlack, nearWhite = 64, 232
 	// A name is looked for inside longer words from minInside letters. From minMisread, Tesseract may have misread one of them.
 	minInside, minMisread = 4, 5
-	// minPart is the letters of the shortest word of a name that is looked for by itself.
-	minPart = 3
+	// minPart is the letters of the shortest word of a name that is looked for by itself, and maxParticle those of the longest such as "van".
+	minPart, maxParticle = 2, 3
 	// A box reaches beyond its letters by minMargin pixels, and by one marginShare of its shorter side.
 	minMargin, marginShare = 3, 5
 	// A font is honest if the scanner has seen honestShare of the words that a page has in it, of minProof letters or more.

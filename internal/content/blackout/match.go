@@ -2,6 +2,7 @@ package blackout
 
 import (
 	"image"
+	"slices"
 	"sort"
 	"strings"
 	"unicode"
@@ -21,15 +22,24 @@ func NewName(words string) (n Name) {
 	return n
 }
 
-// PartsOf returns the words of a name that has several, since a page or a column may end between them. It leaves out
-// numbers, initials, and words such as "van" that are in lower case where others are not.
+// PartsOf returns the words of a name that has several, and the halves of a word such as "al-Bashir", since each may stand alone.
+// It leaves out numbers, initials, and particles such as "van": short words before the last that are in lower case where others are not.
 func PartsOf(words string) (parts []Name) {
-	fields := strings.Fields(words)
-	for _, field := range fields {
-		isParticle := field == strings.ToLower(field) && field != strings.ToUpper(field) && words != strings.ToLower(words)
-		if part := NewName(field); len(fields) > 1 && len(part) >= minPart && !isParticle && strings.ContainsFunc(field, unicode.IsLetter) {
-			parts = append(parts, part)
+	whole := NewName(words)
+	add := func(pieces []string, areLast bool) {
+		for i, piece := range pieces {
+			part, isLast := NewName(piece), areLast && i == len(pieces)-1
+			isParticle := !isLast && len(part) <= maxParticle && piece == strings.ToLower(piece) && piece != strings.ToUpper(piece) && words != strings.ToLower(words)
+			isKnown := slices.Equal(part, whole) || slices.ContainsFunc(parts, func(known Name) bool { return slices.Equal(known, part) })
+			if len(part) >= minPart && !isParticle && !isKnown && strings.ContainsFunc(piece, unicode.IsLetter) {
+				parts = append(parts, part)
+			}
 		}
+	}
+	fields := strings.Fields(words)
+	add(fields, true)
+	for i, field := range fields {
+		add(strings.FieldsFunc(field, func(r rune) bool { return unicode.Is(unicode.Dash, r) }), i == len(fields)-1)
 	}
 	return parts
 }

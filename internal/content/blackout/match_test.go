@@ -86,7 +86,11 @@ func TestAFontIsTrustedOnlyOnceTheScannerHasSeenItsWords(t *testing.T) {
 }
 
 func TestThePartsOfANameThatAreSoughtByThemselves(t *testing.T) {
-	for name, want := range map[string][]string{"Jan van der Berg": {"jan", "berg"}, "zofia nowak": {"zofia", "nowak"}, "J. Novak": {"novak"}, "555 0142": nil, "Novak": nil} {
+	for name, want := range map[string][]string{
+		"Jan van der Berg": {"jan", "berg"}, "zofia nowak": {"zofia", "nowak"}, "J. Novak": {"novak"}, "555 0142": nil, "Novak": nil,
+		"Wei Li": {"wei", "li"}, "Peter hansen": {"peter", "hansen"}, "Grace ng": {"grace", "ng"},
+		"Omar al-Bashir": {"omar", "albashir", "bashir"}, "Kowalska-Nowak": {"kowalska", "nowak"},
+	} {
 		var got []string
 		for _, part := range PartsOf(name) {
 			got = append(got, string(part))
