@@ -59,6 +59,11 @@ func (re *Regexp) FindStringSubmatch(s string) []string { return re.compiled().F
 // FindSubmatch is [regexp.Regexp.FindSubmatch].
 func (re *Regexp) FindSubmatch(b []byte) [][]byte { return re.compiled().FindSubmatch(b) }
 
+// FindAllStringIndex is [regexp.Regexp.FindAllStringIndex].
+func (re *Regexp) FindAllStringIndex(s string, n int) [][]int {
+	return re.compiled().FindAllStringIndex(s, n)
+}
+
 // FindSubmatchIndex is [regexp.Regexp.FindSubmatchIndex].
 func (re *Regexp) FindSubmatchIndex(b []byte) []int { return re.compiled().FindSubmatchIndex(b) }
 

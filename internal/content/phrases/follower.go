@@ -40,7 +40,7 @@ func (f *Follower) Next(text string) bool {
 // Longest returns the most words that a phrase has.
 func (all List) Longest() (words int) {
 	for _, p := range all {
-		words = max(words, len(p.Words))
+		words = max(words, len(p.Words)+len(p.joined)/maxGap) // A long number may have a space after each digit.
 	}
 	return words
 }

@@ -4,6 +4,7 @@ package phrases
 import (
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"harborline/internal/content/filetext"
@@ -45,7 +46,7 @@ type attempt struct {
 	spans []merge.Span
 }
 
-// scan calls found with the places of each match's words, until that returns false. The words of a phrase may be written together.
+// scan calls found with the places of each match's words, until that returns false. The words of a phrase may be written together, or be split.
 func (all List) scan(text string, found func(*Phrase, []merge.Span) bool) {
 	var open []attempt
 	for w := range wordindex.Scan(text) {
@@ -57,11 +58,10 @@ func (all List) scan(text string, found func(*Phrase, []merge.Span) bool) {
 		going := open[:0]
 		for _, a := range open {
 			rest := a.joined[a.read:]
-			if len(rest) < len(w.Folded) || rest[:len(w.Folded)] != string(w.Folded) || !slices.Contains(a.ends, a.read+len(w.Folded)) ||
-				len(a.spans) > 0 && !joins(text[a.spans[len(a.spans)-1].End:w.Start]) {
+			if len(rest) < len(w.Folded) || rest[:len(w.Folded)] != string(w.Folded) || !a.takes(text, merge.Span{Start: w.Start, End: w.End}) {
 				continue
 			}
-			if a.read, a.spans = a.read+len(w.Folded), append(a.spans, merge.Span{Start: w.Start, End: w.End}); a.read < len(a.joined) {
+			if a.read += len(w.Folded); a.read < len(a.joined) {
 				going = append(going, a)
 			} else if !found(a.Phrase, a.spans) {
 				return
@@ -71,28 +71,63 @@ func (all List) scan(text string, found func(*Phrase, []merge.Span) bool) {
 	}
 }
 
+// takes notes the place of the next word, unless what stands before that parts it from the last.
+func (a *attempt) takes(text string, word merge.Span) bool {
+	last := len(a.spans) - 1
+	switch {
+	case last < 0, slices.Contains(a.ends, a.read) && joins(text[a.spans[last].End:word.Start]):
+		a.spans = append(a.spans, word)
+	case len(a.joined) >= leastSplit && splits(text[:a.spans[last].End], text[a.spans[last].End:word.Start], text[word.Start:]):
+		a.spans[last].End = word.End
+	default:
+		return false
+	}
+	return true
+}
+
+// splits reports whether a gap can stand inside one name or number: a space between digits, a stop, a dash or an apostrophe.
+// The last cannot before a small letter, since "she'll" is not Shell.
+func splits(before, gap, after string) bool {
+	last, _ := utf8.DecodeLastRuneInString(before)
+	mark, size := utf8.DecodeRuneInString(gap)
+	next, _ := utf8.DecodeRuneInString(after)
+	switch {
+	case size != len(gap):
+		return false
+	case unicode.Is(unicode.Zs, mark):
+		return unicode.IsDigit(last) && unicode.IsDigit(next)
+	case mark == '\'' || mark == '’':
+		return !unicode.IsLower(next)
+	}
+	return mark == '.' || unicode.Is(unicode.Dash, mark)
+}
+
 // joins reports whether the words on either side of a gap follow each other.
 func joins(gap string) bool { return len(gap) <= maxGap && !strings.Contains(gap, merge.Blank) }
 
 // In reports whether a text has any of the phrases.
 func (all List) In(text string) (has bool) {
-	all.scan(Readable(text), func(*Phrase, []merge.Span) bool { has = true; return false })
-	return has
+	return slices.ContainsFunc(readings(Readable(text)), func(r reading) bool {
+		all.scan(r.text, func(*Phrase, []merge.Span) bool { has = true; return false })
+		return has
+	})
 }
 
 // Find returns what to blank in a text, in order. Line ends, markup and the walls of cells inside a match stay, unless the phrase has them.
 func (all List) Find(stored string) (spans []merge.Span) {
 	text := Readable(stored)
 	var each []merge.Span
-	all.scan(text, func(p *Phrase, match []merge.Span) bool {
-		for i, at := range match {
-			if i > 0 && strings.Trim(text[match[i-1].End:at.Start], p.marks) == "" {
-				at.Start = match[i-1].End
+	for _, r := range readings(text) {
+		all.scan(r.text, func(p *Phrase, match []merge.Span) bool {
+			for i, at := range match {
+				if i > 0 && strings.Trim(r.text[match[i-1].End:at.Start], p.marks) == "" {
+					at.Start = match[i-1].End
+				}
+				each = append(each, merge.Span{Start: r.written(at.Start), End: r.written(at.End)})
 			}
-			each = append(each, at)
-		}
-		return true
-	})
+			return true
+		})
+	}
 	slices.SortFunc(each, func(a, b merge.Span) int { return a.Start - b.Start })
 	for _, at := range each {
 		if last := len(spans) - 1; last >= 0 && (at.Start <= spans[last].End || strings.Trim(text[spans[last].End:at.Start], " \u00a0") == "") {
