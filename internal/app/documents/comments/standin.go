@@ -88,8 +88,13 @@ func (s *Service) withStandIns(in vault.Scope, all []remark) (shown []remark, _ 
 	return append(shown, slices.DeleteFunc(all, func(r remark) bool { return hidden[r.ID] })...), nil
 }
 
-// Blanks are places in a remark: first those in its text, and then those in each edit that it suggests.
-type Blanks [][]merge.Span
+// Blanks are places in a remark.
+type Blanks struct {
+	// Own has first those in its text, and then those in each edit that it suggests.
+	Own [][]merge.Span `json:"own,omitempty"`
+	// Rewording is set for an open suggestion whose passage has some.
+	Rewording *Rewording `json:"rewording,omitempty"`
+}
 
 // Found is a stored remark that has some words.
 type Found struct {
@@ -119,13 +124,17 @@ func (s *Service) Find(ctx context.Context, at locate.Document, search func(stri
 	if err != nil {
 		return nil, 0, err
 	}
-	x, shown := s.texts(ctx), map[item.ID]bool{}
+	x, shown, decided := s.texts(ctx), map[item.ID]bool{}, map[item.ID]bool{}
 	for _, r := range listed {
 		shown[r.shown()] = r.Act == says && r.Standing.Admitted()
+		decided[r.Thread] = decided[r.Thread] || r.Standing.Admitted() && (r.Act == accepts || r.Act == declines)
 	}
 	for _, r := range parse(remarks) {
-		blanks := append(Blanks{search(r.Text)}, x.findInEdits(r, search)...)
-		if slices.ContainsFunc(blanks, func(spans []merge.Span) bool { return len(spans) > 0 }) {
+		blanks := Blanks{Own: append([][]merge.Span{search(r.Text)}, x.findInEdits(r, search)...)}
+		if shown[r.ID] && !decided[cmp.Or(r.Replaces, &original{ID: r.ID}).ID] {
+			blanks.Rewording = x.rewordingOf(r, search)
+		}
+		if blanks.Rewording != nil || slices.ContainsFunc(blanks.Own, func(spans []merge.Span) bool { return len(spans) > 0 }) {
 			found = append(found, Found{r.Remark, r.words(), len(r.Edits) > 0, shown[r.ID], blanks})
 		}
 	}
@@ -133,7 +142,7 @@ func (s *Service) Find(ctx context.Context, at locate.Document, search func(stri
 }
 
 // findInEdits searches a suggestion as it would read, since an edit may have only a part of a name.
-func (x *texts) findInEdits(r remark, search func(string) []merge.Span) Blanks {
+func (x *texts) findInEdits(r remark, search func(string) []merge.Span) [][]merge.Span {
 	var passage string
 	if r.Pin != nil && len(r.Edits) > 0 {
 		passage = x.quote(thread{r}, *r.Pin)
@@ -153,7 +162,7 @@ func (x *texts) findInEdits(r remark, search func(string) []merge.Span) Blanks {
 	if fits {
 		text.WriteString(passage[from:])
 	}
-	blanks := make(Blanks, len(r.Edits))
+	blanks := make([][]merge.Span, len(r.Edits))
 	for _, at := range search(text.String()) {
 		for i, e := range r.Edits {
 			if start, end := max(at.Start-starts[i], 0), min(at.End-starts[i], len(e.Text)); start < end {
@@ -175,10 +184,15 @@ func (s *Service) Blank(ctx context.Context, at locate.Document, id item.ID, bla
 	}
 	e := entryOf(old.Data)
 	e.Was, e.Replaces = item.ID{}, cmp.Or(e.Replaces, &original{id, old.Author, old.Written.UnixNano()})
-	if len(blanks) == 1+len(e.Edits) {
-		e.Text = merge.Blanked(e.Text, blanks[0])
+	if len(blanks.Own) == 1+len(e.Edits) {
+		e.Text = merge.Blanked(e.Text, blanks.Own[0])
 		for i := range e.Edits {
-			e.Edits[i].Text = merge.Blanked(e.Edits[i].Text, blanks[1+i])
+			e.Edits[i].Text = merge.Blanked(e.Edits[i].Text, blanks.Own[1+i])
+		}
+		if blanks.Rewording != nil {
+			if err := s.texts(ctx).reword(&e, remark{Remark: old, entry: entryOf(old.Data)}, at, *blanks.Rewording); err != nil {
+				return item.ID{}, err
+			}
 		}
 		e.Text = strings.ToValidUTF8(e.Text[:min(len(e.Text), maxText)], "") // A blank can be longer than its word.
 	} else {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline/internal/app/documents/comments"
 	"harborline/internal/app/local/home"
 	"harborline/internal/app/lookup/locate"
 	"harborline/internal/authority"
@@ -181,7 +182,7 @@ func (s *Service) redactOwn(ctx context.Context, was setting, own map[item.ID]bo
 		if !own[r.ID] || !r.Shown {
 			continue
 		} else if !s.Vault.AllMayOpen(was.doc.Scope, r.ID) {
-			r.Blanks = nil
+			r.Blanks = comments.Blanks{}
 		}
 		todo.StandIns = append(todo.StandIns, standIn{r.ID, r.Blanks})
 		if refused := s.Vault.MayErase(ctx, was.doc.Scope, vault.MarginOf(was.doc.Scope, was.doc.Resource), []item.ID{r.ID}); refused == nil {

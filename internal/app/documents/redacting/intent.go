@@ -66,13 +66,15 @@ type blanking struct {
 	Base  item.ID      `json:"base"`
 	Text  []merge.Span `json:"text,omitempty"`
 	Title []merge.Span `json:"title,omitempty"`
+	// Number sets the title apart from another document's.
+	Number int `json:"number,omitempty"`
 	// Answers are the merges whose questions that ends.
 	Answers []item.ID `json:"answers,omitempty"`
 }
 
 type standIn struct {
 	Remark item.ID         `json:"remark"`
-	Blanks comments.Blanks `json:"blanks,omitempty"`
+	Blanks comments.Blanks `json:"blanks,omitzero"`
 }
 
 // work carries out an intent. Each part looks at what is stored, so all of it can be repeated.
@@ -193,7 +195,7 @@ func (w *work) blanked(doc vault.Doc, b blanking) (text, path string, there bool
 	if err != nil {
 		return "", "", false, err
 	}
-	return merge.Blanked(string(stored), b.Text), merge.Blanked(base.Path, b.Title), true, nil
+	return merge.Blanked(string(stored), b.Text), titleWith(base.Path, b.Title, b.Number), true, nil
 }
 
 // keep leaves a text for review, unless it is there or its base has been erased.

@@ -46,7 +46,7 @@ const (
 	whyLongTitle      reason = "the title would be too long; rename it, and redact again"
 	whyWithheld       reason = "they are versions from before you were let in; an admin who can read them has to redact too"
 	whyClosedComments reason = "they are comments that you cannot read; an admin who can has to redact too"
-	whyUnread         reason = "they are versions that are pictures, are too large or cannot be opened here; look at them, and erase any that has the words"
+	whyUnread         reason = "they are versions that are pictures, are too large, are not in UTF-8 or cannot be opened here; look at them, and erase any that has the words"
 	whyClosed         reason = "some readers were never given them, so no redacted wording can take their place"
 	whyGuest          reason = "it gets the clean text when an admin's device is next online; an admin has to redact its history and its comments"
 	whyRecalled       reason = "it comes down when an admin's device is next online"

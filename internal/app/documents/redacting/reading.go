@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
@@ -43,7 +44,7 @@ func (s *survey) read(m member, version item.ID) (c content, err error) {
 		return c, err
 	}
 	if merge.IsText(stored) && !filetext.IsDocument(stored) {
-		if c.text = string(stored); !filetext.IsMarkup(stored) {
+		if c.text, c.unread = string(stored), !utf8.Valid(stored); !filetext.IsMarkup(stored) { // Other encodings are read as Windows-1252, which is a guess.
 			return c, nil
 		}
 		stored = []byte(s.words.Blanked(c.text)) // What a parser finds even then, as in an encoded mail, no blank can reach.
@@ -52,7 +53,8 @@ func (s *survey) read(m member, version item.ID) (c content, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.packed, c.unread = texts[0].Words, texts[0].Gap != "" && c.text == ""
+	gap := texts[0].Gap
+	c.packed, c.unread = texts[0].Words, gap != "" && (c.text == "" || gap != filetext.NoText)
 	return c, nil
 }
 
@@ -71,21 +73,23 @@ type trace struct {
 	vault.Revision
 	// has is set if its text or its path has them, and piece if its text has a piece of them that the clean text lacks.
 	has, piece bool
-	autosave   bool
-	unread     bool
-	shows      item.ID
+	// alike is set if it has a word like them that has not been offered yet.
+	alike    bool
+	autosave bool
+	unread   bool
+	shows    item.ID
 }
 
-// traces reads all of a history. clean are the texts that will stay.
-func (s *survey) traces(m member, clean []string) ([]trace, error) {
-	pieces := s.words.pieces(clean...)
+// traces reads all of a history. pieces are those that the clean texts lack.
+func (s *survey) traces(m member, pieces map[string]bool) ([]trace, error) {
 	all := make([]trace, len(m.log))
 	for i, r := range m.log {
 		all[i].Revision = r
 	}
 	return all, await.Each(s.ctx, slices.Collect(slices.Chunk(all, inARow)), runtime.GOMAXPROCS(0), func(ctx context.Context, row []trace) error {
 		whole := phrases.Follower{Has: s.words.In, Words: s.words.Longest()}
-		piece := phrases.Follower{Has: func(text string) bool { return hasPiece(text, pieces) }, Words: 1}
+		piece := phrases.Follower{Has: func(text string) bool { return len(piecesIn(text, pieces)) > 0 }, Words: 1}
+		alike := phrases.Follower{Has: s.hasNewSimilar, Words: 1}
 		for i := 0; i < len(row) && ctx.Err() == nil; i++ {
 			t := &row[i]
 			if t.unread = t.Locked; t.unread {
@@ -100,6 +104,7 @@ func (s *survey) traces(m member, clean []string) ([]trace, error) {
 			t.autosave, t.unread, t.shows = len(c.Edits) > 0, c.unread, c.Shows.Version
 			t.has = s.words.In(c.Path) || whole.Next(c.text) || s.words.In(c.packed)
 			t.piece = !t.has && piece.Next(c.text)
+			t.alike = !t.has && (alike.Next(c.text) || s.hasNewSimilar(c.Path) || s.hasNewSimilar(c.packed))
 		}
 		return ctx.Err()
 	})
@@ -108,11 +113,13 @@ func (s *survey) traces(m member, clean []string) ([]trace, error) {
 // doomed returns the versions of a history that give the words away:
 //
 //  1. Each that has them, and each autosave that has a piece of them.
-//  2. Within typingTime of those, any other with a piece, and any autosave that more typing followed.
+//  2. Within typingTime of those, any merge or guest's copy with a piece, and any autosave that more typing followed.
 //
 // The second rule catches what no spelling shows, such as two letters or a slip. Thinning would take most of those anyway.
-func doomed(history []trace) map[item.ID]bool {
-	goes, typedOn := map[item.ID]bool{}, map[item.ID]time.Time{}
+// A whole save with a piece in that time is only suspect, since "son" need not be the end of Anderson.
+func doomed(history []trace) (goes, suspect map[item.ID]bool) {
+	goes, suspect = map[item.ID]bool{}, map[item.ID]bool{}
+	typedOn := map[item.ID]time.Time{}
 	var times []time.Time
 	for _, t := range history {
 		if t.has || t.autosave && t.piece { // 1
@@ -128,9 +135,11 @@ func doomed(history []trace) map[item.ID]bool {
 	for _, t := range history {
 		next, _ := slices.BinarySearchFunc(times, t.Written.Add(-typingTime), time.Time.Compare)
 		near := next < len(times) && times[next].Sub(t.Written) <= typingTime
-		if then, followed := typedOn[t.Version]; near && (t.piece || t.autosave && followed && then.Sub(t.Written) <= typingTime) { // 2
+		derived := t.Action == document.Joined || t.Action == document.Mirrored
+		if then, followed := typedOn[t.Version]; near && (t.piece && derived || t.autosave && followed && then.Sub(t.Written) <= typingTime) { // 2
 			goes[t.Version] = true
 		}
+		suspect[t.Version] = near && t.piece
 	}
-	return goes
+	return goes, suspect
 }

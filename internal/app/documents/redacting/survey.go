@@ -28,6 +28,8 @@ type survey struct {
 	places  []place
 	intent  Intent
 	similar []string
+	// number follows the first blank of each title, unless it is zero.
+	number int
 	// storyText is the story's own clean text, and goes has every version that is to be erased.
 	storyText string
 	goes      map[item.ID]bool
@@ -46,6 +48,7 @@ func (s *Service) survey(ctx context.Context, story locate.Document, w words) (*
 	var err error
 	unread := s.Vault.WithEveryRead(func() {
 		v.family, err = v.links.gather(story)
+		v.number = v.freeNumber()
 		// A conflict copy or a public one can go for the sake of another document's version.
 		slices.SortStableFunc(v.family, func(a, b member) int { return cmp.Compare(a.turn(), b.turn()) })
 		for i := 0; i < len(v.family) && err == nil; i++ {
@@ -77,7 +80,9 @@ type finding struct {
 	// heads are the versions that it is now, the current one first. With none it has ended, or is not listed.
 	heads   []content
 	history []trace
-	doomed  map[item.ID]bool
+	// doomed and suspect are as [doomed] returns them, and pieces are what a suspect version may have.
+	doomed, suspect map[item.ID]bool
+	pieces          map[string]bool
 	// taken has the versions whose work is in the document.
 	taken map[item.ID]bool
 	step  step
@@ -107,6 +112,9 @@ func (s *survey) look(m *member) error {
 		}
 		if err == nil {
 			err = f.planRemarks()
+		}
+		if err == nil {
+			err = f.noteSimilarInHistory()
 		}
 	}
 	if m.relation == schema.RelationStory && len(f.heads) > 0 && !f.has[f.heads[0].Version] {
@@ -154,28 +162,15 @@ func (f *finding) read() error {
 			f.noteSimilar(clean[1], f.words.Blanked(f.path))
 		}
 	}
-	if f.history, err = f.traces(*f.member, clean); err != nil {
+	f.pieces = f.words.pieces(clean...)
+	if f.history, err = f.traces(*f.member, f.pieces); err != nil {
 		return err
 	}
 	for i, t := range f.history {
 		f.history[i].has, f.has[t.Version] = t.has || f.goes[t.shows], t.has
 	}
-	f.doomed = doomed(f.history)
+	f.doomed, f.suspect = doomed(f.history)
 	return nil
-}
-
-// noteSimilar offers the words that are like those named. A part of a name, such as a surname alone, is also listed as a place that stays.
-func (f *finding) noteSimilar(clean ...string) {
-	for _, text := range clean {
-		for _, word := range f.words.similar(text) {
-			if len(f.similar) < maxSimilar && !slices.Contains(f.similar, word) {
-				f.similar = append(f.similar, word)
-			}
-			if part := (place{at: f.Document, part: schema.PartFragment, count: 1, fate: schema.FateStays, why: whyUnnamed}); f.words.cover(word) && !slices.ContainsFunc(f.places, part.isLike) {
-				f.add(part)
-			}
-		}
-	}
 }
 
 // ids returns those of the versions that pass a test, oldest first.
@@ -228,8 +223,8 @@ func (f *finding) planHeads() error {
 		} else if f.doomed[head.Version] = f.history[i].has; !f.doomed[head.Version] {
 			continue
 		}
-		b := blanking{Base: head.Version, Text: f.words.Find(head.text), Title: f.words.Find(head.Path)}
-		title := merge.Blanked(head.Path, b.Title)
+		b := blanking{Base: head.Version, Text: f.words.Find(head.text), Title: f.words.Find(head.Path), Number: f.number}
+		title := titleWith(head.Path, b.Title, b.Number)
 		fate := place{fate: schema.FateBlanked}
 		switch {
 		case f.level < authority.Write:
@@ -349,7 +344,11 @@ func (f *finding) planRemarks() error {
 	if f.isPublic() || len(f.log) == 0 {
 		return nil
 	}
-	found, unread, err := f.Comments.Find(f.ctx, f.Document, f.words.Find)
+	found, unread, err := f.Comments.Find(f.ctx, f.Document, func(text string) []merge.Span {
+		blanks := f.words.Find(text)
+		f.noteSimilar(merge.Blanked(text, blanks))
+		return blanks
+	})
 	if err != nil {
 		return err
 	}
@@ -374,7 +373,6 @@ func (f *finding) planRemarks() error {
 			p.fate, p.why = schema.FateErased, whyClosed
 			f.step.StandIns = append(f.step.StandIns, standIn{Remark: r.ID})
 		default:
-			f.noteSimilar(f.words.Blanked(r.Text))
 			f.step.StandIns = append(f.step.StandIns, standIn{r.ID, r.Blanks})
 		}
 		f.add(p)

@@ -113,7 +113,7 @@ func (s *survey) keepLastTexts(steps []step, home vault.Scope) error {
 				if going && last.text == "" && last.Size > 0 { // Blanks cannot be put into it.
 					steps[at].Whole, steps[at].Versions = false, slices.DeleteFunc(slices.Clone(steps[at].Versions), func(v item.ID) bool { return v == id })
 				} else if going && !kept[sum] {
-					steps[at].Kept = append(steps[at].Kept, blanking{Base: id, Text: s.words.Find(last.text), Title: s.words.Find(last.Path)})
+					steps[at].Kept = append(steps[at].Kept, blanking{Base: id, Text: s.words.Find(last.text), Title: s.words.Find(last.Path), Number: s.number})
 				}
 				kept[sum] = true
 			}

@@ -62,13 +62,15 @@ func (all words) pieces(clean ...string) map[string]bool {
 	return pieces
 }
 
-func hasPiece(text string, pieces map[string]bool) bool {
-	for w := range wordindex.Scan(phrases.Readable(text)) {
+// piecesIn returns the words of a text that are among some pieces, as they are written.
+func piecesIn(text string, pieces map[string]bool) (found []string) {
+	text = phrases.Readable(text)
+	for w := range wordindex.Scan(text) {
 		if pieces[string(w.Folded)] {
-			return true
+			found = append(found, text[w.Start:w.End])
 		}
 	}
-	return false
+	return found
 }
 
 // similar returns the words of a clean text that may still give a name away: a part of a phrase, or a word with such a part inside.
