@@ -25,6 +25,8 @@ const (
 	nearBlack, nearWhite = 64, 232
 	// A name is looked for inside longer words from minInside letters. From minMisread, Tesseract may have misread one of them.
 	minInside, minMisread = 4, 5
+	// Its accents may be misread too, if it has minPlain letters without one.
+	minPlain = 3
 	// minPart is the letters of the shortest word of a name that is looked for by itself, and maxParticle those of the longest such as "van".
 	minPart, maxParticle = 2, 3
 	// A box reaches beyond its letters by minMargin pixels, and by one marginShare of its shorter side.

@@ -2,22 +2,45 @@ package blackout
 
 import (
 	"image"
+	"regexp"
 	"slices"
 	"sort"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"harborline/internal/content/pdf"
 	"harborline/internal/content/wordindex"
 )
 
 // Name is some words to look for, without case, accents, spaces or punctuation.
-type Name []rune
+type Name struct {
+	letters []rune
+	// misread matches it with one or two of any letters for each that has an accent. A scanner that lacks the language reads ñ as "fi".
+	misread *regexp.Regexp
+}
+
+// String returns its letters.
+func (n Name) String() string { return string(n.letters) }
 
 // NewName returns an empty one for words that have no letter or digit.
 func NewName(words string) (n Name) {
 	for _, word := range wordindex.Words(words) {
-		n = append(n, []rune(word.Folded)...)
+		n.letters = append(n.letters, []rune(word.Folded)...)
+	}
+	pattern, plain := "", 0
+	for _, r := range norm.NFC.String(words) {
+		for _, letter := range wordindex.Words(string(r)) {
+			if letter.Folded == string(unicode.ToLower(r)) {
+				pattern, plain = pattern+regexp.QuoteMeta(letter.Folded), plain+1
+			} else {
+				pattern += ".{1,2}"
+			}
+		}
+	}
+	if plain >= minPlain {
+		n.misread = regexp.MustCompile("^" + pattern + "$")
 	}
 	return n
 }
@@ -29,9 +52,9 @@ func PartsOf(words string) (parts []Name) {
 	add := func(pieces []string, areLast bool) {
 		for i, piece := range pieces {
 			part, isLast := NewName(piece), areLast && i == len(pieces)-1
-			isParticle := !isLast && len(part) <= maxParticle && piece == strings.ToLower(piece) && piece != strings.ToUpper(piece) && words != strings.ToLower(words)
-			isKnown := slices.Equal(part, whole) || slices.ContainsFunc(parts, func(known Name) bool { return slices.Equal(known, part) })
-			if len(part) >= minPart && !isParticle && !isKnown && strings.ContainsFunc(piece, unicode.IsLetter) {
+			isParticle := !isLast && len(part.letters) <= maxParticle && piece == strings.ToLower(piece) && piece != strings.ToUpper(piece) && words != strings.ToLower(words)
+			isKnown := part.String() == whole.String() || slices.ContainsFunc(parts, func(known Name) bool { return known.String() == part.String() })
+			if len(part.letters) >= minPart && !isParticle && !isKnown && strings.ContainsFunc(piece, unicode.IsLetter) {
 				parts = append(parts, part)
 			}
 		}
@@ -47,16 +70,16 @@ func PartsOf(words string) (parts []Name) {
 // reach returns how many of the first words must be covered to hide the name, or zero if it does not begin in the first.
 // It may be inside one word, as in an address. Or it may begin with one and run over several, as it does if it is spaced out or hyphenated.
 func (n Name) reach(words []wordindex.Word, mayBeMisread bool) int {
-	if len(n) >= minInside && strings.Contains(words[0].Folded, string(n)) {
+	if len(n.letters) >= minInside && strings.Contains(words[0].Folded, n.String()) {
 		return 1
 	}
 	var run []rune
 	for i, word := range words {
 		run = append(run, []rune(word.Folded)...)
-		hasEnding := len(n) >= minInside && strings.HasPrefix(string(run), string(n))
-		if string(run) == string(n) || hasEnding || mayBeMisread && len(n) >= minMisread && oneApart(run, n) && !n.goesOn(run, words[i+1:]) {
+		hasEnding := len(n.letters) >= minInside && strings.HasPrefix(string(run), n.String())
+		if string(run) == n.String() || hasEnding || mayBeMisread && len(n.letters) >= minMisread && n.mayReadAs(run) && !n.goesOn(run, words[i+1:]) {
 			return i + 1
-		} else if len(run) > len(n) {
+		} else if len(run) > len(n.letters) {
 			break
 		}
 	}
@@ -65,7 +88,11 @@ func (n Name) reach(words []wordindex.Word, mayBeMisread bool) int {
 
 // goesOn reports whether the next word has the name's last letter, which a run lacks.
 func (n Name) goesOn(run []rune, next []wordindex.Word) bool {
-	return len(next) > 0 && strings.HasPrefix(string(run)+next[0].Folded, string(n))
+	return len(next) > 0 && strings.HasPrefix(string(run)+next[0].Folded, n.String())
+}
+
+func (n Name) mayReadAs(run []rune) bool {
+	return oneApart(run, n.letters) || n.misread != nil && n.misread.MatchString(string(run))
 }
 
 // oneApart reports whether two words differ by at most one letter that is changed, added or left out.

@@ -36,6 +36,8 @@ func TestWhatANameCovers(t *testing.T) {
 		{"Ann", "Ann's annual planning", false, []string{"Ann"}},
 		{"Novak", "N0vak and Novk", false, nil},
 		{"Novak", "N0vak and Novk and Nowhere", true, []string{"N0vak", "Novk"}},
+		{"Núñez", "Mr NUfiez, Ndfiez and Nunez, not Nuances", true, []string{"NUfiez", "Ndfiez", "Nunez"}},
+		{"Núñez", "Mr NUfiez", false, nil},
 		{"Novak", "Nova k", true, []string{"Nova k"}},
 	} {
 		var got []string
@@ -93,7 +95,7 @@ func TestThePartsOfANameThatAreSoughtByThemselves(t *testing.T) {
 	} {
 		var got []string
 		for _, part := range PartsOf(name) {
-			got = append(got, string(part))
+			got = append(got, part.String())
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("the parts of %q are %q", name, got)

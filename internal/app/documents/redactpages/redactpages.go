@@ -69,7 +69,7 @@ func parseNames(typed []string) (names []blackout.Name, _ error) {
 	}
 	for i, words := range typed {
 		name := blackout.NewName(words)
-		if len(name) == 0 || len(words) > maxNameSize {
+		if name.String() == "" || len(words) > maxNameSize {
 			return nil, schema.Errorf(schema.CodeInvalid, "name %d needs a letter or a digit, and at most %d bytes", i+1, maxNameSize)
 		}
 		names = append(names, name)
