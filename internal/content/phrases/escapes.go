@@ -13,6 +13,9 @@ import (
 // escape matches one character or byte as a link, a web page or JSON writes it.
 var escape = lazyre.New(`%[[:xdigit:]]{2}|&#?\w+;|\\u[[:xdigit:]]{4}|\\[nrt]`)
 
+// embedded matches the bytes of a picture or another file inside a text. They have no words.
+var embedded = lazyre.New(`;base64,[[:alnum:]+/]{64,}`)
+
 // reading is one way to read a text.
 type reading struct {
 	text string
@@ -25,6 +28,9 @@ type shift struct{ read, written int }
 
 // readings returns a text as it is and, if it has escapes, with those spelt out. Nothing shows whether they are meant as escapes.
 func readings(text string) []reading {
+	if strings.Contains(text, ";base64,") {
+		text = embedded.ReplaceAllStringFunc(text, func(file string) string { return strings.Repeat("=", len(file)) })
+	}
 	all := []reading{{text: text}}
 	if !strings.ContainsAny(text, `%&\`) {
 		return all

@@ -8,9 +8,17 @@ import (
 	"harborline/internal/content/merge"
 )
 
-// Redacted returns the words of one text in whose place another has a [merge.Blank]. It goes by place alone:
+// Redacted returns the words of one text in whose place another has a [merge.Blank], and which that has nowhere else.
+func Redacted(before, after string) List { return atBlanks(before, after).NotIn(after) }
+
+// NotIn returns those of the phrases that some texts lack. A redaction leaves its words nowhere, so any that its text still has were not its own.
+func (all List) NotIn(texts ...string) List {
+	return slices.DeleteFunc(slices.Clone(all), func(p Phrase) bool { return slices.ContainsFunc(texts, List{p}.In) })
+}
+
+// atBlanks returns the words of one text in whose place another has a blank. It goes by place alone:
 // a blank whose nearest surroundings have changed, or fit two different passages, tells nothing.
-func Redacted(before, after string) (gone List) {
+func atBlanks(before, after string) (gone List) {
 	parts := strings.SplitN(after, merge.Blank, maxBlanks+2)
 	for i := 1; i < len(parts); i++ {
 		left := parts[i-1]

@@ -14,9 +14,10 @@ import (
 // It goes by place where any of them allows that. Otherwise a blank in a reworded passage stands for the name that the passage has lost, if there is just one.
 func Lost(before, now string, between ...string) List {
 	gone := Redacted(before, now)
-	for _, text := range between {
-		gone = append(gone, slices.DeleteFunc(Redacted(before, text), func(p Phrase) bool { return List{p}.In(now) })...)
+	for _, text := range between { // A colleague's late edit may have brought the words into the present text.
+		gone = slices.Concat(gone, atBlanks(before, now).NotIn(text), atBlanks(before, text).NotIn(now))
 	}
+	gone = gone.distinct()
 	if len(gone) >= strings.Count(now, merge.Blank) {
 		return gone
 	}
@@ -99,4 +100,14 @@ func lostNames(was []string, is, now string) (names []List) {
 		}
 	}
 	return names
+}
+
+// distinct returns each of the phrases once.
+func (all List) distinct() (once List) {
+	for _, p := range all {
+		if !slices.ContainsFunc(once, func(known Phrase) bool { return known.joined == p.joined }) {
+			once = append(once, p)
+		}
+	}
+	return once
 }

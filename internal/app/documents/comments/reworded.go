@@ -36,9 +36,12 @@ func (x *texts) reword(standIn *entry, r remark, at locate.Document, blanks Rewo
 	basis, wording, known := x.wording(t)
 	if now, found := x.place(t, at, current.Version); known && found {
 		passage := merge.Blanked(x.quote(t, basis), blanks.Passage)
-		if edits, err := editsOf(x.ctx, passage, merge.Blanked(wording, blanks.Wording)); err == nil && now.of(x.of(at, current.Version)) == passage {
-			standIn.Pin, standIn.Edits = &pin{current.Version, now}, edits
-			return nil
+		edits, err := editsOf(x.ctx, passage, merge.Blanked(wording, blanks.Wording))
+		for _, start := range occurrences(x.of(at, current.Version), passage) {
+			if end := start + len(passage); err == nil && start < now.End && now.Start < end {
+				standIn.Pin, standIn.Edits = &pin{current.Version, span{start, end}}, edits
+				return nil
+			}
 		}
 	}
 	standIn.becomeComment()

@@ -36,6 +36,8 @@ type setting struct {
 	version    item.ID
 	text, path string
 	erasures   int
+	// redactions is as [Service.redactionsOf] gave it.
+	redactions string
 }
 
 // commenter has the settings, and the documents that are due for a look. Those that this device has commented on are true.
@@ -71,7 +73,23 @@ func (s *Service) settingOf(doc vault.Doc) (now setting, _ error) {
 	if now.version = current.Version; err == nil && current.Size <= maxCommentedText {
 		now.text, now.path, err = s.wordingOf(doc, current.Version)
 	}
+	if err == nil {
+		now.redactions, err = s.redactionsOf(doc)
+	}
 	return now, err
+}
+
+// redactedTopic names the note that has the last version which a device's redaction erased in a document. A writer's own blank, as in a quotation, has no note.
+func redactedTopic(doc vault.Doc) string { return "redacted/" + doc.Resource.String() }
+
+// redactionsOf returns something that changes whenever a document is redacted.
+func (s *Service) redactionsOf(doc vault.Doc) (string, error) {
+	notes, err := s.Vault.Notes(doc.Scope, redactedTopic(doc))
+	var all []byte
+	for _, n := range notes {
+		all = append(all, n.Value...)
+	}
+	return string(all), err
 }
 
 func (c *commenter) handle(e vault.Event, own bool) {
@@ -168,6 +186,9 @@ func (s *Service) followErasure(ctx context.Context, was setting, own map[item.I
 }
 
 func (s *Service) redactOwn(ctx context.Context, was setting, own map[item.ID]bool) error {
+	if now, err := s.redactionsOf(was.doc); err != nil || now == was.redactions {
+		return err
+	}
 	now, err := s.Vault.Stat(was.doc.Scope, was.doc.Resource, item.ID{})
 	if err != nil || now.Deleted {
 		return err

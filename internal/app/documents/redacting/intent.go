@@ -137,6 +137,7 @@ func (w *work) finish(name string, intent Intent) error {
 	each(w.withdraw) // The public comes first, since it is the most readers.
 	each(w.write)
 	if passing == nil {
+		w.noteRedacted(intent)
 		passing = w.watch(intent)
 	}
 	w.awaitSaved()
@@ -149,6 +150,16 @@ func (w *work) finish(name string, intent Intent) error {
 		return passing
 	}
 	return cmp.Or(w.Table.Delete(name), final)
+}
+
+// noteRedacted tells commenters' devices which blanks are a redaction's. The words must go even if that fails.
+func (w *work) noteRedacted(intent Intent) {
+	for _, s := range intent.Steps {
+		if len(s.Versions) > 0 && s.Doc.Scope.ID != s.Doc.Scope.Space.Public() {
+			_, err := w.Vault.SetNote(s.Doc.Scope, redactedTopic(s.Doc), s.Versions[len(s.Versions)-1][:])
+			w.Life.LogFailure("noting a redaction", err)
+		}
+	}
 }
 
 func (w *work) withdraw(s step) error {

@@ -142,7 +142,7 @@ func (s *Service) clearLate(ctx context.Context, judged map[item.ID]bool) (faile
 		}
 		late := s.lateEdits(story, w)
 		for _, copied := range slices.Concat(links.copiesOf(resource), links.calledOff(resource), s.movedIntoPublic(story)) {
-			if !slices.Contains(w.Shown, copied.Resource) {
+			if !slices.Contains(w.Shown, copied.Resource) && !links.isOfCleanText(copied.Doc(), story, w) {
 				late[ancestry.Of(&s.Node.Reader, copied.Scope.Space, copied.Resource).Oldest()] = copied.Doc()
 			}
 		}
@@ -201,11 +201,11 @@ func (s *Service) lateEdits(story locate.Document, w Watch) map[item.ID]vault.Do
 // searched for a name whose sentence has been reworded, and that is never held against the story itself.
 func (f *family) clearLateOf(ctx context.Context, story locate.Document, w Watch, late map[item.ID]vault.Doc) error {
 	text, path, err := f.wordingOf(story.Doc(), w.Clean)
-	var gone, reworded phrases.List
+	var gone, reworded, theirs phrases.List
 	for id, doc := range late {
 		had, called, unread := f.wordingOf(doc, id)
 		if doc == story.Doc() && f.erasedByOthers(story.Doc()) > w.ErasedByOthers {
-			gone = slices.Concat(gone, phrases.Redacted(text, had), phrases.Redacted(path, called))
+			theirs = append(theirs, append(phrases.Redacted(text, had), phrases.Redacted(path, called)...).NotIn(had, called)...)
 		} else if f.isOfErasedText(doc, story, w) {
 			reworded = append(reworded, phrases.Lost(had, text)...)
 		}
@@ -215,7 +215,10 @@ func (f *family) clearLateOf(ctx context.Context, story locate.Document, w Watch
 		return err
 	}
 	c := covered{story: story, shown: w.Shown, clean: map[item.ID]bool{w.Clean: true}}
-	if err := f.clearUnaware(ctx, c, gone); err != nil {
+	if len(theirs) == 0 {
+		c.after = w.Clean
+	}
+	if err := f.clearUnaware(ctx, c, append(gone.NotIn(text, path), theirs...)); err != nil {
 		return err
 	}
 	if c.copiesOnly = true; len(reworded) > 0 {
@@ -237,6 +240,12 @@ func (s *Service) clearUnaware(ctx context.Context, c covered, gone phrases.List
 		return err
 	}
 	return s.newWork().begin(intent)
+}
+
+// isOfCleanText reports whether a copy was made from the clean text, or from a version that builds on that.
+func (f *family) isOfCleanText(copied vault.Doc, story locate.Document, w Watch) bool {
+	source, known := f.sources[copied.Resource]
+	return known && ancestry.Of(&f.Node.Reader, story.Scope.Space, story.Resource).Includes([]item.ID{source}, []item.ID{w.Clean})
 }
 
 // isOfErasedText reports whether a copy was made from a version that came before the clean text, and has been erased.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/app/merging/leftovers"
 	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
@@ -19,6 +20,7 @@ import (
 //  1. Words that someone has put back knowingly stay. In the story itself, that ends it all.
 //  2. An edit that its author's device may yet merge is waited for, and so is the calling off of a move.
 //  3. No last text is lost. If it cannot be blanked where it is, it waits for review with blanks.
+//  4. What came before the clean text stays. The yes has dealt with that, and words that are read off a late text are only a guess.
 
 // covered is what a redaction has dealt with.
 type covered struct {
@@ -28,6 +30,8 @@ type covered struct {
 	clean map[item.ID]bool
 	// open is set while it is under way. It then reaches all of those documents, and colleagues' comments on them.
 	open bool
+	// after is the clean text, unless a colleague has redacted other words beside it.
+	after item.ID
 	// copiesOnly leaves the story itself out.
 	copiesOnly bool
 }
@@ -54,7 +58,9 @@ func (s *survey) unaware(c covered) (intent Intent, waits bool, _ error) {
 			knowing := func(remark item.ID) bool { return !c.open || s.ownRemarks[remark] }
 			each.Remarks = slices.DeleteFunc(slices.Clone(each.Remarks), knowing)
 			each.StandIns = slices.DeleteFunc(slices.Clone(each.StandIns), func(r standIn) bool { return knowing(r.Remark) })
-			if s.awaitsMerge(m) { // 2
+			history := ancestry.Of(&s.Node.Reader, m.Scope.Space, m.Resource)
+			each.Versions = slices.DeleteFunc(slices.Clone(each.Versions), func(id item.ID) bool { return history.Includes([]item.ID{c.after}, []item.ID{id}) }) // 4
+			if s.awaitsMerge(m) {                                                                                                                                // 2
 				each, waits = step{Doc: each.Doc, StandIns: each.StandIns, Remarks: each.Remarks}, true
 			}
 		}
