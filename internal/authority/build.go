@@ -40,6 +40,8 @@ type Terms struct {
 	Team TeamID
 	// Lifts is the number of the person's last suspension that the grant is made in spite of.
 	Lifts uint64
+	// Replaces says that the grant changes the audience's terms, and that [Graph.Replace] follows. It then falls to any removal that it had not seen.
+	Replaces bool
 }
 
 // Genesis starts a space. The signer's person is always an owner. The nonce
@@ -181,6 +183,10 @@ func (g *Graph) draftGrant(signer *identity.Device, t Terms) (Draft, error) {
 	if d.OverridesPast = len(d.Overrides) > maxListedOverrides; d.OverridesPast {
 		seen, _ := g.viewOf(d.Seen)
 		d.Overrides = slices.DeleteFunc(d.Overrides, func(id RecordID) bool { return seen.has(lookup[cut](g, id).at) })
+	}
+	if t.Replaces {
+		narrowed := g.narrowedBy(e, t, via)
+		d.Overrides, d.Heritable = append(d.Overrides, narrowed...), len(narrowed) > 0
 	}
 	return d, nil
 }

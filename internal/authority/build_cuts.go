@@ -25,13 +25,13 @@ func (g *Graph) draftRevoke(signer *identity.Device, id RecordID, keepInvitees b
 	if x == nil {
 		return Draft{}, fmt.Errorf("grant %s: %w", id, ErrNotFound)
 	}
-	via, ok := viaForCut(e, x)
+	via, ok := g.viaForOwnCut(e, x)
 	if !ok {
 		return Draft{}, forbidden("only an owner, someone up the grant's chain, or for read and write an admin, can revoke it")
 	}
 	d.Target, d.Via, d.Keep, d.Heritable = id, via.id(), append(g.adoptedBelow(e, x), g.teamBelow(x)...), true
 	if keepInvitees {
-		d.Keep = append(d.Keep, survivors(x)...)
+		d.Keep = slices.Concat(d.Keep, survivors(x), g.carriedOn(x))
 	}
 	return d, nil
 }
@@ -42,6 +42,17 @@ func viaForCut(e *enrolment, x *grant) (*grant, bool) {
 		return nil, true
 	}
 	return chooseVia(e.person, func(via *grant) bool { return e.acting(via).mayCut(x) })
+}
+
+// viaForOwnCut is viaForCut that also lets someone whose terms have changed cut those whom they had let in (rule 26).
+func (g *Graph) viaForOwnCut(e *enrolment, x *grant) (*grant, bool) {
+	via, ok := viaForCut(e, x)
+	for above := x.via; !ok && above != nil; above = above.via {
+		if above.to == e.person && g.keepsItsSay(above) {
+			return above, true
+		}
+	}
+	return via, ok
 }
 
 // survivors returns the children of x that are live, or have live grants below.
@@ -116,7 +127,7 @@ func (b *batch) removePerson(d Draft, signer *identity.Device, cutter *enrolment
 		if slices.ContainsFunc(vias, func(via *grant) bool { return cutter.acting(via).mayCut(x) }) {
 			continue
 		}
-		if via, ok := viaForCut(cutter, x); ok {
+		if via, ok := b.g.viaForOwnCut(cutter, x); ok {
 			vias = append(vias, via)
 		}
 	}

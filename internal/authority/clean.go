@@ -43,6 +43,11 @@ func (g *Graph) threatens(c *cut, sources []*approach) bool {
 	everRead := func(p *person) bool {
 		return p != nil && slices.ContainsFunc(sources, func(a *approach) bool { return p.directLevel(a.scope, ignoringCuts) >= Read })
 	}
+	for x, cuts := range g.newTerms.touches {
+		if slices.Contains(cuts, c) && opens(x) {
+			return true
+		}
+	}
 	switch c.record.kind {
 	case KindSuccession: // Even one that drops nobody ends the seats of its rivals.
 		return true

@@ -38,7 +38,7 @@ func (g *Graph) enders(c *cut) iter.Seq[*cut] {
 				return
 			}
 		}
-		g.killersFor(c.via, c.record)(yield)
+		g.endersOfSay(c.via, g.killersFor(c.via, c.record))(yield)
 	}
 }
 
@@ -81,13 +81,14 @@ func (g *Graph) spares(c *cut, child *grant) bool {
 	if c.term != nil {
 		return g.pastOf(c.at).has(child.at)
 	}
-	return c.record.kind != KindRetire && c.record.list().contains(child.record.id)
+	return c.record.kind != KindRetire && c.record.list().contains(child.record.id) || g.carries(c, child)
 }
 
 // applyEarlierCuts settles a new grant against the cuts already held. No cut can
-// have kept it, since a cut's list is part of its past.
+// have listed it, since a cut's list is part of its past.
 func (g *Graph) applyEarlierCuts(x *grant) {
-	doomed := x.via != nil && !x.via.live() || x.record.ByHosts() && g.addAppointment(x)
+	doomed := x.via != nil && !x.via.live() && !g.outlivesVia(x) || x.record.ByHosts() && g.addAppointment(x)
+	doomed = g.applyNewTerms(x) || doomed
 	if x.to != nil && len(x.to.removes) > 0 {
 		past := g.pastOf(x.at)
 		for _, c := range x.to.removes {
@@ -120,6 +121,9 @@ func (g *Graph) addCut(c *cut) {
 			c.earlier, x.revoke = x.revoke, c
 			c.touched.add(0)
 		}
+		if len(victims) > 0 && c.record.list().len() > 0 {
+			g.sparing = append(g.sparing, c)
+		}
 	case KindRemove:
 		p := g.ensurePerson(c.record.Person())
 		p.removes = append(p.removes, c)
@@ -131,7 +135,7 @@ func (g *Graph) addCut(c *cut) {
 		d.retires = append(d.retires, c)
 	}
 	g.cuts = append(g.cuts, c)
-	g.strike(c, victims)
+	g.enforce(c, victims)
 	g.undermine(c)
 	g.reseat()
 }
@@ -185,6 +189,9 @@ func (g *Graph) strike(c *cut, victims []*grant) {
 			continue
 		}
 		state := deadWithRest
+		if c.target == x && c.mayCarry() {
+			state = dead
+		}
 		for child := x.child; child != nil; child = child.sibling {
 			if g.spares(c, child) {
 				state = dead
@@ -288,6 +295,9 @@ func (g *Graph) touching(x *grant) iter.Seq[*cut] {
 			if !yield(c) {
 				return
 			}
+		}
+		if slices.ContainsFunc(g.newTerms.touches[x], func(c *cut) bool { return !yield(c) }) {
+			return
 		}
 		for c := range x.signer.retires {
 			if g.aimsAt(c, x) && !yield(c) {

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -27,7 +28,17 @@ func (r *Record) Until() EndDate {
 // mayRevoke is mayCut for a revoke, which a host may sign of a grant that has an end date or has been given one.
 // known gives the revoke's past.
 func (g *Graph) mayRevoke(a actor, x *grant, known func() view) bool {
-	return a.mayCut(x) || a.via != nil && a.via.level == Hold && (x.record.Until() != 0 || g.datedSince(x, known()))
+	return a.mayCut(x) || a.via != nil && a.via.level == Hold && (x.record.Until() != 0 || g.datedSince(x, known()) || g.outlivedItsTerms(x, known()))
+}
+
+// replacedIn reports whether v has a replacement of x, void or not.
+func (g *Graph) replacedIn(x *grant, v view) bool {
+	return v.hasAny(slices.Values(g.newTerms.replacements[x]))
+}
+
+// outlivedItsTerms reports whether the records in v replace x, and leave its audience no grant on its scope (rule 3).
+func (g *Graph) outlivedItsTerms(x *grant, v view) bool {
+	return g.replacedIn(x, v) && !slices.ContainsFunc(x.tally.grants, func(y *grant) bool { return v.has(y.at) && !g.deadIn(y, v) })
 }
 
 // datedSince reports whether the records in v kill x, and have a later grant with an end date, to the same audience
@@ -54,7 +65,7 @@ func (g *Graph) Expire(signer *identity.Device, id RecordID) (*Record, error) {
 	x := g.latest(dated.tally, func(x *grant) bool {
 		return x == dated && x.live() || x.state == dead && len(survivors(x)) > 0 && (x == dated || g.heir(x) == dated && (x.record.Until() != 0 || g.datedSince(x, g.everything())))
 	})
-	if x == nil {
+	if x = cmp.Or(x, g.leftBehindBy(dated.record.Until())); x == nil {
 		return nil, nil
 	}
 	d, e, err := g.draft(KindRevoke, signer)
@@ -67,6 +78,16 @@ func (g *Graph) Expire(signer *identity.Device, id RecordID) (*Record, error) {
 	}
 	d.Target, d.Via, d.Heritable = x.id(), via.id(), true
 	return d.Sign(signer)
+}
+
+// leftBehindBy returns a replaced grant with others kept below it, whose heir has ended on a date from further up its chain.
+func (g *Graph) leftBehindBy(date EndDate) *grant {
+	for _, c := range g.sparing {
+		if x := c.target; x.state == dead && len(survivors(x)) > 0 && !g.heir(x).live() && (&calendar{g: g}).own(x) == date {
+			return x
+		}
+	}
+	return nil
 }
 
 // Overstays reports whether a device's person, or a group that they are in, has a live grant whose

@@ -42,6 +42,8 @@ type Graph struct {
 	appointments []*appointment // likewise, without the unfounded
 	appointed    map[*grant]*appointment
 	rosters      rosters
+	newTerms     newTerms
+	sparing      []*cut               // the revokes that may leave grants below their targets
 	horizons     map[*scope][]horizon // in order of addition
 	holders      []*person            // those ever granted hold
 	admins       []*person            // those ever granted admin
@@ -155,6 +157,9 @@ func (g *Graph) add(r *Record, void bool) error {
 		if c, err = g.resolveCut(r, l); err == nil {
 			if g.append(r, parents, c); !void {
 				g.addCut(c)
+			}
+			if c.successor != nil {
+				appendOnce(&g.newTerms.replacements, c.target, c)
 			}
 		}
 	}
@@ -344,6 +349,7 @@ func (g *Graph) addGrant(x *grant) {
 	} else {
 		x.tally = x.scope.ensureFeeder(g.scopeByID[ScopeID(x.record.Target())])
 	}
+	g.newTerms.used = g.newTerms.used || x.record.Heritable()
 	g.dated = g.dated || x.record.Until() != 0
 	x.tally.grants = append(x.tally.grants, x)
 	x.tally.levels[ignoringCuts] |= 1 << x.level

@@ -31,6 +31,8 @@ const (
 	maxSeen = 8192
 	// maxMotionSize leaves room for that many heads in a motion.
 	maxMotionSize = (maxSeen + 32) * idSize
+	// maxListedGrants is the most earlier grants that new terms list.
+	maxListedGrants = 64
 	// maxSpans is the most runs of positions stored for one record's past.
 	maxSpans = 16
 	// remeasureEvery is how often a record that descends from a scattered past

@@ -172,16 +172,17 @@ type actor struct {
 
 // cut is a revoke, remove, retire or succession record.
 type cut struct {
-	record  *Record
-	at      position
-	actor            // zero for a retire or a succession
-	term    *term    // succession
-	target  *grant   // revoke
-	earlier *cut     // revoke: the one before it that touches target
-	idle    bool     // revoke by a host: its target has no date, and was live in its past
-	backers []*grant // revoke by the hosts; nil if it is unfounded
-	scope   *scope   // remove
-	touched bitset   // which of the person's grants a remove touches; 0 for a revoke's target
+	record    *Record
+	at        position
+	actor              // zero for a retire or a succession
+	term      *term    // succession
+	target    *grant   // revoke
+	earlier   *cut     // revoke: the one before it that touches target
+	successor *grant   // revoke: set if it is a replacement
+	idle      bool     // revoke by a host: its target has no date, and was live in its past
+	backers   []*grant // revoke by the hosts; nil if it is unfounded
+	scope     *scope   // remove
+	touched   bitset   // which of the person's grants a remove touches; 0 for a revoke's target
 
 	// What was live until this cut arrived. Unlike the above, it depends on order.
 	lastKilled *grant

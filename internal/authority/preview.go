@@ -29,7 +29,8 @@ func (g *Graph) suppose(records []*Record, ask func(*trial)) error {
 		if err != nil {
 			return err
 		}
-		t.cuts, victims = append(t.cuts, c), append(victims, g.victims(c))
+		touched := g.victims(c)
+		t.cuts, victims = append(t.cuts, c), append(victims, append(touched, g.falloutOf(c, touched).touched...))
 	}
 	g.trial = t
 	defer g.undoTrial()

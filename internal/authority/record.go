@@ -159,7 +159,7 @@ func (r *Record) Via() RecordID { return r.field(fieldVia) }
 // Scope returns the scope of a grant, remove or horizon, or the parent of a group.
 func (r *Record) Scope() ScopeID { return r.field(fieldScope) }
 
-// Nonce returns what sets a genesis or a group apart from any other, or ties a grant to an [Offer].
+// Nonce returns what sets a genesis or a group apart from any other, ties a grant to an [Offer], or names a revoke's [Record.Successor].
 func (r *Record) Nonce() [32]byte { return r.field(fieldNonce) }
 
 // Person returns whom a grant is to, or whom a remove cuts.
@@ -194,9 +194,10 @@ func (r *Record) OverridesPast() bool { return r.fields&hasOverridesPast != 0 }
 
 // Heritable reports whether a cut leaves what was written under a grant to that grant's heir. The cuts of release 0.4.0
 // and earlier do not say so: the work that they set aside has been shown as such, and must not come back by itself over what was done since.
+// On a grant it says that the list may have grants (rule 24).
 func (r *Record) Heritable() bool { return r.fields&hasHeritable != 0 }
 
-// Overrides returns the removes that a grant lists as ones that it is exempt from.
+// Overrides returns what a grant lists: the removes that it is exempt from, and the grants whose terms it changes.
 func (r *Record) Overrides() []RecordID { return listIf[RecordID](r, r.kind == KindGrant) }
 
 // Keep returns the grants that a cut spares.

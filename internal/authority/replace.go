@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline/internal/identity"
@@ -53,7 +54,7 @@ func (g *Graph) outlasts(y, x *grant) bool {
 func (g *Graph) replaces(y, x *grant) bool {
 	for c := x.revoke; c != nil; c = c.earlier {
 		if c.signer == y.signer && y.signer.person != x.to && g.pastOf(c.at).has(y.at) && y.at > x.at && g.pastOf(y.at).has(x.at) {
-			return y.issuer().mayCut(x)
+			return c.successor == y || y.issuer().mayCut(x)
 		}
 	}
 	return false
@@ -114,18 +115,22 @@ func (g *Graph) sortsOf(t *tally) [][]*grant {
 // heir returns the grant whose end date holds for x and what is below it. For a dead grant
 // it follows the new terms that stood when that ended. What was granted afterwards is a new start.
 func (g *Graph) heir(x *grant) *grant {
+	for next := g.nextHeir(x); next != x; next = g.nextHeir(x) {
+		x = next
+	}
+	return x
+}
+
+// nextHeir takes one step towards x's heir.
+func (g *Graph) nextHeir(x *grant) *grant {
 	if x.live() {
 		return g.current(x)
 	}
 	end := g.endOf(x).first // It is nil for a cut on trial.
 	endedEarlier := func(c *cut) bool { return end == nil || c != end && g.pastOf(end.at).has(c.at) }
-	y := g.latest(x.tally, func(y *grant) bool {
+	return cmp.Or(g.latest(x.tally, func(y *grant) bool {
 		return (g.renews(y, x) || g.replaces(y, x)) && !g.deadIn(x, g.pastOf(y.at)) && !slices.ContainsFunc(slices.Collect(g.killers(y)), endedEarlier)
-	})
-	if y == nil {
-		return x
-	}
-	return g.heir(y)
+	}), x)
 }
 
 func (g *Graph) latest(t *tally, suits func(*grant) bool) (latest *grant) {
@@ -146,16 +151,6 @@ func (g *Graph) Heir(id RecordID) RecordID {
 	return id
 }
 
-// lastDay returns the first date that ends x or one of its ancestors. Whatever says when access ends uses it.
-func (g *Graph) lastDay(x *grant) (first EndDate) {
-	for ; x != nil; x = x.via {
-		if until := g.heir(x).record.Until(); until != 0 && (x.record.Until() != 0 || g.datedSince(x, g.everything())) {
-			first = earliest(first, until)
-		}
-	}
-	return first
-}
-
 // Replace returns the cuts that take from the audience of a new grant what they have beyond it on its scope, as far
 // as the signer may. They follow last, which is the grant or a record after it. Neither need be held yet.
 //
@@ -166,19 +161,14 @@ func (g *Graph) Replace(signer *identity.Device, with, last *Record) ([]*Record,
 	if err != nil || with.Level() == Hold {
 		return nil, err
 	}
-	terms := Terms{Level: with.Level(), CanShare: with.CanShare(), NoHistory: with.NoHistory(), Until: with.Until()}
+	terms := Terms{To: with.Audience(), Scope: with.Scope(), Level: with.Level(), CanShare: with.CanShare(), NoHistory: with.NoHistory(), Until: with.Until()}
 	b := batch{g: g, records: []*Record{last}}
-	for _, x := range g.grantsTo(with.Audience()) {
-		if !x.live() || x.scope.id != with.Scope() || x.level == Hold || x.to == e.person || terms.Covers(x.ownTerms()) {
-			continue
-		}
-		if _, mayCut := viaForCut(e, x); !mayCut {
-			continue
-		}
+	for _, x := range g.exceeding(e, terms) {
 		cut, err := g.draftRevoke(signer, x.record.id, true)
 		if err != nil {
 			return nil, err
 		}
+		cut.Nonce = with.id
 		b.add(cut, signer)
 	}
 	records, err := b.result()
@@ -186,4 +176,24 @@ func (g *Graph) Replace(signer *identity.Device, with, last *Record) ([]*Record,
 		return nil, err
 	}
 	return records[1:], nil
+}
+
+// exceeding returns the live grants that give an audience more than some terms, and that e may replace.
+func (g *Graph) exceeding(e *enrolment, t Terms) []*grant {
+	return slices.DeleteFunc(g.grantsTo(t.To), func(x *grant) bool {
+		if !x.live() || x.scope.id != t.Scope || x.level == Hold || t.Level == Hold || x.to == e.person || t.Covers(x.ownTerms()) {
+			return true
+		}
+		_, mayCut := g.viaForOwnCut(e, x)
+		return !mayCut
+	})
+}
+
+// narrowedBy returns what a grant on some terms lists (rule 24). Terms that last longer list nothing, since they are to outlive the old ones' expiry.
+func (g *Graph) narrowedBy(e *enrolment, t Terms, via *grant) []RecordID {
+	old, last := g.oldestFirst(g.exceeding(e, t)), earliest(t.Until, g.lastDay(via))
+	if slices.ContainsFunc(old, func(x *grant) bool { return earliest(last, g.lastDay(x)) != last }) {
+		return nil
+	}
+	return grantIDs(old[max(0, len(old)-maxListedGrants):])
 }

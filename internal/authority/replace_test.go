@@ -10,7 +10,7 @@ const (
 
 // replace is grantOnTerms, with all that makes those the only terms.
 func (s *story) replace(by, to string, terms Terms) (RecordID, []*Record) {
-	terms.Scope = s.scope("/")
+	terms.Scope, terms.Replaces = s.scope("/"), true
 	grant, records, err := s.g.GrantCard(dev(by), dev(to).Card(), terms)
 	cuts := must(s.g.Replace(dev(by), grant, must(records, err)[len(records)-1]))
 	s.add(append(records, cuts...)...)

@@ -11,6 +11,11 @@ import (
 func (g *Graph) MaySilence(from int) func(identity.DeviceID) bool {
 	s := suspects{devices: map[identity.DeviceID]bool{}}
 	s.add(g.holderDevices()...) // Many records bear on who is a host.
+	for x, cuts := range g.newTerms.touches {
+		if slices.ContainsFunc(cuts, func(c *cut) bool { return c.at >= position(from) }) {
+			s.addBelow(x)
+		}
+	}
 	for at := position(from); at < g.next() && !s.anyone; at++ {
 		switch r := g.node(at).record; r.kind {
 		case KindHorizon, KindGroup:

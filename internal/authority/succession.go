@@ -156,7 +156,7 @@ func (g *Graph) addSuccession(c *cut, follows []*term, void bool) {
 		return
 	}
 	g.cuts = append(g.cuts, c)
-	g.strike(c, slices.DeleteFunc(g.atStake(c.term), func(x *grant) bool { return !g.unseats(c, x) }))
+	g.enforce(c, slices.DeleteFunc(g.atStake(c.term), func(x *grant) bool { return !g.unseats(c, x) }))
 	g.undermine(c)
 	g.reseat()
 }
@@ -281,7 +281,7 @@ func (g *Graph) Charters() (charters []Charter) {
 func (g *Graph) Rules() int {
 	rules := int(max(g.At(0).Rules(), g.Raised()))
 	switch {
-	case len(g.following) > 0 || len(g.teams) > 0 || g.lifting:
+	case len(g.following) > 0 || len(g.teams) > 0 || g.lifting || g.newTerms.used || len(g.newTerms.replacements) > 0:
 		return max(rules, RulesWithMembers)
 	case len(g.rosters.records) > 0 || g.confined || g.commenters:
 		return max(rules, RulesWithRosters)

@@ -9,10 +9,10 @@ import (
 // MayBeUnaware reports whether a member's device could be at work without having heard of a record:
 // neither its enrolment nor all of its person's access has that in its past. It says nothing of hosts and relays.
 func (g *Graph) MayBeUnaware(device identity.DeviceID, of RecordID) bool {
-	predates := g.predates(of)
+	predates, stood := g.predates(of), g.stoodAt(of)
 	return slices.ContainsFunc(g.enrolmentsOf(device), func(e *enrolment) bool {
 		return e.member() && slices.ContainsFunc(e.records, predates) && (e.person.owner() ||
-			slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.live() && x.level > Hold && predates(x.at) }))
+			slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.level > Hold && stood(x) }))
 	})
 }
 
@@ -22,13 +22,22 @@ func (g *Graph) EndsOlder(id, than RecordID) bool {
 	if c == nil {
 		return false
 	}
+	stood, tried := g.stoodAt(than), map[*tally]bool{}
 	for x := range c.killed {
-		if predates(x.at) {
+		// Such a peer may know the same access by its earlier terms.
+		if predates(x.at) || !tried[x.tally] && x.level > Hold && slices.ContainsFunc(x.tally.grants, stood) {
 			return true
 		}
+		tried[x.tally] = true
 	}
 	return c.term != nil && len(c.term.dropped) > 0 ||
 		slices.ContainsFunc(c.retired, func(e *enrolment) bool { return slices.ContainsFunc(e.records, predates) })
+}
+
+// stoodAt returns a test of whether a grant is older than a held record, and had not ended by then. What has become of it since makes no peer hear of the record.
+func (g *Graph) stoodAt(id RecordID) func(*grant) bool {
+	predates := g.predates(id)
+	return func(x *grant) bool { return predates(x.at) && !g.deadIn(x, g.pastOf(g.positions[id])) }
 }
 
 // predates returns a test of whether a record lacks a held one in its past.

@@ -173,8 +173,11 @@ func (g *Graph) resolveGrant(r *Record, l links) (*grant, error) {
 		return nil, malformed("a grant is marked with a team only by an admin, or through a grant of that team")
 	}
 	for i := range r.list().len() {
+		if x := lookup[grant](g, r.list().at(i)); x != nil && r.Heritable() && r.sameAudienceAndScope(x.record) { // Rule 24.
+			continue
+		}
 		if c := lookup[cut](g, r.list().at(i)); c == nil || c.record.kind != KindRemove || c.record.Person() != r.Person() {
-			return nil, malformed("a grant overrides only removes of its audience")
+			return nil, malformed("a grant overrides only removes of its audience, and changes only their grants on its scope")
 		}
 	}
 	return newGrant(r, by.signer, by.via, on), nil
@@ -210,8 +213,14 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	if c.actor, err = g.authorityOf(r, l); err != nil {
 		return nil, err
 	}
+	if r.kind == KindRevoke {
+		c.target = formAt[grant](g, l.target)
+		if err := g.resolveSuccessor(c); err != nil {
+			return nil, err
+		}
+	}
 	if r.ByHosts() { // Rule 15.
-		if c.target = formAt[grant](g, l.target); c.target == nil || c.target.level != Hold {
+		if c.target == nil || c.target.level != Hold {
 			return nil, malformed("the hosts revoke only hold grants")
 		} else if !g.moves(r, c.signer) {
 			return nil, errNeverHeld
@@ -221,11 +230,11 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	}
 	if r.kind == KindRevoke {
 		known := func() view { return g.knownTo(r) }
-		if c.target = formAt[grant](g, l.target); c.target != nil && g.mayRevoke(c.actor, c.target, known) {
+		if c.target != nil && g.mayRevoke(c.actor, c.target, known) {
 			return c, nil
 		}
 		// Whether a grant is dead turns on which cuts are void, and whether a record is well formed must not.
-		if c.target == nil || c.via == nil || c.via.level != Hold || !g.givenADate(c.target, known()) {
+		if c.target == nil || c.via == nil || c.via.level != Hold || !g.givenADate(c.target, known()) && !g.replacedIn(c.target, known()) {
 			return nil, malformed("the signer may not revoke that grant")
 		}
 		c.idle = true

@@ -40,6 +40,7 @@ func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
 		Learner: r.Learner(), Hosts: plainIDs(r.ApprovingHosts()), Replaceable: plainIDs(r.Policy().Replaceable),
 	}
 	m.Team, m.Lifts, m.MemberList = r.Team(), r.Lifts(), r.Followed()
+	m.ListsGrants, m.Successor = r.Kind() == authority.KindGrant && r.Heritable(), r.Successor()
 	if s := r.Suspension(); s != nil {
 		m.MemberList, m.Suspension = s.List, s.Number
 	}

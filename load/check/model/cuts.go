@@ -25,7 +25,7 @@ func (s *Space) fenced(cut, grant *Node) bool {
 	}
 	for i := range grant.cutsInPast.all() {
 		earlier := s.cuts[i]
-		if retires(earlier, cut.signer) || cut.via != nil && s.kills(earlier, cut.via) || s.endsSeatOf(earlier, cut) {
+		if retires(earlier, cut.signer) || cut.via != nil && s.endsSay(earlier, cut.via) || s.endsSeatOf(earlier, cut) {
 			return true
 		}
 	}
@@ -37,8 +37,13 @@ func retires(cut, device *Node) bool {
 	return cut.Kind == Retire && slices.Contains(device.Chain, cut.key())
 }
 
-// touches reports whether cut hits the grant itself (rules 3, 4, 5, 7 and 13).
+// touches reports whether cut hits the grant itself.
 func (s *Space) touches(cut, grant *Node) bool {
+	return s.aimsAt(cut, grant) || s.hasNewTerms && s.falls(cut, grant)
+}
+
+// aimsAt applies rules 3, 4, 5, 7 and 13.
+func (s *Space) aimsAt(cut, grant *Node) bool {
 	switch cut.Kind {
 	case Retire:
 		if grant.byHosts() {
@@ -69,7 +74,7 @@ func (s *Space) touches(cut, grant *Node) bool {
 	pair := [2]*Node{cut, grant}
 	hit, known := s.touched[pair]
 	if !known {
-		hit = s.mayCut(cut, grant) && !s.fenced(cut, grant)
+		hit = (s.mayCut(cut, grant) || s.clearsUp(cut, grant) && s.leftNothing(cut, grant)) && !s.fenced(cut, grant)
 		s.touched[pair] = hit
 	}
 	return hit
@@ -92,7 +97,7 @@ func (s *Space) keeps(cut, child *Node) bool {
 	if cut.Kind == Succession {
 		return s.Past(cut.Past).Has(child)
 	}
-	return cut.Kind != Retire && slices.Contains(cut.Keep, child.ID)
+	return cut.Kind != Retire && slices.Contains(cut.Keep, child.ID) || s.carries(cut, child)
 }
 
 // killersOf lists the cuts that kill a grant or a device record.
@@ -117,7 +122,7 @@ func (s *Space) killersOf(n *Node) []*Node {
 		consider(n.Chain...)
 		return n.killers
 	}
-	if n.byHosts() {
+	if n.byHosts() || s.hasNewTerms && s.meetsNewTerms(n) {
 		n.killers = slices.DeleteFunc(slices.Clone(s.cuts), func(cut *Node) bool { return !s.kills(cut, n) })
 		return n.killers
 	}

@@ -10,7 +10,7 @@ func (s *Space) flaw(n *Node) string {
 		}
 	}
 	for _, id := range n.Overrides {
-		if r := s.byID[id]; r.Kind != Remove || r.Person != n.Person {
+		if r := s.byID[id]; (r.Kind != Remove || r.Person != n.Person) && (!n.ListsGrants || !sameAudienceAndScope(n, r)) {
 			return "it overrides what is no remove of its audience"
 		}
 	}
@@ -48,6 +48,9 @@ func (s *Space) flaw(n *Node) string {
 	if n.Kind == Policy {
 		return unless(owner && !slices.ContainsFunc(n.Replaceable, func(id ID) bool { return !isHold(s.byID[id]) }), "only owners make a policy, and list hold grants in it")
 	}
+	if n.Successor != (ID{}) && !s.replaces(n) {
+		return "its successor is no later grant to the same audience on the same scope"
+	}
 	if n.byHosts() {
 		if flaw := s.motionFlaw(n); flaw != "" || n.Kind == Revoke {
 			return flaw
@@ -56,7 +59,7 @@ func (s *Space) flaw(n *Node) string {
 	}
 	if n.Kind == Revoke {
 		g := s.byID[n.Target]
-		return unless(g != nil && g.Kind == Grant && s.mayCut(n, g), "rule 3 does not let its signer cut that grant")
+		return unless(g != nil && g.Kind == Grant && (s.mayCut(n, g) || s.clearsUp(n, g)), "rule 3 does not let its signer cut that grant")
 	}
 	if !s.isScope(n.Scope) {
 		return "it names no private scope"

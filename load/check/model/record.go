@@ -95,6 +95,9 @@ type Record struct {
 	Target    ID
 	Keep      []ID
 	Overrides []ID
+	// ListsGrants lets a grant have grants among its Overrides, and Successor makes a revoke a replacement.
+	ListsGrants bool
+	Successor   ID
 	// OverridesPast exempts a grant from every remove in its past.
 	OverridesPast bool
 	// MemberList is the list that a follow record names, or that a suspension is from.

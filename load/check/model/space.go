@@ -39,6 +39,9 @@ type Space struct {
 	touched     map[[2]*Node]bool
 	undermined  map[[2]*Node]bool
 	pasts       map[string]*View
+
+	hasNewTerms bool
+	asking      map[[2]*Node]bool // the questions that falls has open
 }
 
 // NewSpace places records, given in any order. Those that are not well formed
@@ -48,7 +51,7 @@ func NewSpace(id, public ID, records []*Record) *Space {
 		id: id, public: public,
 		byID:     make(map[ID]*Node, len(records)),
 		toPerson: map[ID][]*Node{}, devices: map[ID][]*Node{}, cutsAimedAt: map[ID][]*Node{},
-		touched: map[[2]*Node]bool{}, undermined: map[[2]*Node]bool{}, pasts: map[string]*View{},
+		touched: map[[2]*Node]bool{}, undermined: map[[2]*Node]bool{}, pasts: map[string]*View{}, asking: map[[2]*Node]bool{},
 	}
 	for _, r := range records {
 		s.byID[r.ID] = &Node{Record: r, index: -1}
@@ -92,6 +95,7 @@ func (s *Space) place(n *Node) {
 
 // file indexes a well-formed record.
 func (s *Space) file(n *Node) {
+	s.hasNewTerms = s.hasNewTerms || n.ListsGrants || n.Successor != ID{}
 	switch n.Kind {
 	case Succession:
 		s.terms = append(s.terms, n)

@@ -129,6 +129,7 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 		}
 		o.terms.Nonce = o.offer.Nonce
 	}
+	o.terms.Replaces = o.replaces
 	var grant *authority.Record
 	if card != nil {
 		grant, records, err = g.GrantCard(signer, *card, o.terms)
