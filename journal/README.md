@@ -19,6 +19,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A retirement gives no access back](unjudged-removals.md) | Voters who never had the chance to see a removal cannot call it void |
 | [Without hosts, stored stopwatches order a write and a removal](stopwatches.md) | No restart loses them, and no setting of a clock makes a late edit early |
 | [Some saved writes stay disputed](what-stays-disputed.md) | Each looks just like a late edit to every peer that remains |
+| [New terms are not a removal](new-terms.md) | Both records say what they are, so crossing removals and invitations stand |
 | [A replaced host is believed by a key that it never stores](run-keys.md) | A write outlives the replacement of its cut-off host, and a seized disk backdates nothing |
 | [Owners change by a record, in place](owners.md) | A detained owner can be replaced, and the space keeps its history and links |
 | [A host may revoke a grant that has an end date](end-dates.md) | Access ends while the granter is offline, and the rules still have no clock |

@@ -9,38 +9,53 @@ import (
 	"harborline/internal/identity"
 )
 
-// nextOfNewTerms is next for a history in which many grants change others, and many revokes are replacements.
+// nextOfNewTerms is next for a history in which many grants change others, many revokes are replacements, and most records cross some.
 func (g *tangle) nextOfNewTerms() []byte {
-	r, err := authority.ParseTrusted(g.next())
-	if err != nil {
-		return nil
-	}
-	alike := func(to *authority.Record) authority.RecordID {
-		return g.some(func(r *authority.Record) bool {
-			return r.Kind() == authority.KindGrant && r != to && r.Audience() == to.Audience() && r.Scope() == to.Scope()
-		})
-	}
-	d := authority.Draft{
-		Kind: r.Kind(), Space: r.Space(), Seen: r.Seen(), DeviceRecord: r.DeviceRecord(), Via: r.Via(), Scope: r.Scope(), Target: r.Target(),
-		Person: r.Person(), Level: r.Level(), CanShare: r.CanShare(), Overrides: r.Overrides(), Keep: r.Keep(),
-	}
+	signer, other := pick(g.Rand, g.devices), pick(g.Rand, g.devices[1:])
+	d := authority.Draft{Space: g.graph.Space(), Seen: g.graph.Heads()}
 	if g.IntN(2) == 0 {
-		d.Seen = []authority.RecordID{g.held[max(0, len(g.held)-1-g.IntN(12))].ID()}
+		d.Seen = []authority.RecordID{g.held[max(0, len(g.held)-1-g.IntN(20))].ID()}
 	}
-	switch successor := g.graph.Record(g.grantTo(nil)); {
-	case r.Kind() != authority.KindGrant && r.Kind() != authority.KindRevoke:
-		return r.Bytes()
-	case successor != nil && g.IntN(3) == 0:
-		d = authority.Draft{Kind: authority.KindRevoke, Space: d.Space, Seen: append(d.Seen, successor.ID()), DeviceRecord: d.DeviceRecord, Via: d.Via, Keep: d.Keep}
-		d.Target, d.Nonce = alike(successor), successor.ID()
-	case r.Kind() == authority.KindGrant:
+	roll := g.IntN(100)
+	switch {
+	case roll < 3 && len(g.held) > 50:
+		return g.next()
+	case roll < 10 || len(g.held) < 12 && roll < 50:
+		d.Kind, d.Chain, d.Target = authority.KindDevice, other.Chain(), g.grantTo(other)
+		return d.Encode(nil)
+	}
+	d.DeviceRecord = g.some(func(r *authority.Record) bool {
+		return r.Kind() <= authority.KindDevice && r.Chain().Device() == signer.ID()
+	})
+	if signer != g.devices[0] {
+		d.Via = g.grantTo(signer)
+	}
+	var keep []authority.RecordID
+	for range g.IntN(3) {
+		if id := g.grantTo(nil); id != (authority.RecordID{}) {
+			keep = append(keep, id)
+		}
+	}
+	switch {
+	case roll < 60:
+		d.Kind, d.Scope, d.Person, d.OverridesPast = authority.KindGrant, d.Space.Root(), other.Person(), true
+		d.Level, d.CanShare = pick(g.Rand, []authority.Level{authority.Read, authority.Write, authority.Admin, authority.Admin}), g.IntN(4) > 0
 		for range g.IntN(3) {
-			if old := alike(r); old != (authority.RecordID{}) {
+			if old := g.grantTo(other); old != (authority.RecordID{}) {
 				d.Overrides, d.Heritable = append(d.Overrides, old), g.IntN(20) > 0
 			}
 		}
+	case roll < 90:
+		d.Kind, d.Target, d.Nonce, d.Keep = authority.KindRevoke, g.grantTo(other), g.grantTo(other), keep
+		if d.Nonce != [32]byte{} {
+			d.Seen = append(slices.Clone(d.Seen), d.Nonce)
+		}
+	case roll < 98:
+		d.Kind, d.Target, d.Keep = authority.KindRevoke, g.grantTo(other), keep
+	default:
+		d.Kind, d.Scope, d.Person, d.Keep = authority.KindRemove, d.Space.Root(), other.Person(), keep
 	}
-	return d.Encode(g.devices[slices.IndexFunc(g.devices, func(d *identity.Device) bool { return d.ID() == r.Signer() })])
+	return d.Encode(signer)
 }
 
 // shuffle makes the graph again, from the same records in another order.
@@ -57,17 +72,18 @@ func TestModelAgreesWithTheProductOnNewTermsInAnyOrder(t *testing.T) {
 	devices := tangleDevices()
 	genesis := must(authority.Genesis(devices[0], nil, [32]byte{1}))
 	carried := 0
-	for seed := range 3 * uint64(*tangles) {
-		g := &tangle{rand.New(rand.NewPCG(seed, 2)), devices[:6], must(authority.New(genesis)), []*authority.Record{genesis}, seed%4 == 0}
-		offered := g.grow(g.nextOfNewTerms)
-		compareWithModel(t, seed, g, offered)
-		g.shuffle()
-		compareWithModel(t, seed, g, offered)
-		for _, r := range g.held {
-			if g.graph.Live(r.ID()) && slices.ContainsFunc(g.held, func(cut *authority.Record) bool {
-				return cut.Successor() != authority.RecordID{} && cut.Target() == r.Via() && !g.graph.Live(r.Via()) && !slices.Contains(cut.Keep(), r.ID())
-			}) {
-				carried++
+	for seed := range uint64(*tangles) {
+		g := &tangle{rand.New(rand.NewPCG(seed, 2)), []*identity.Device{devices[0], devices[2], devices[4], devices[6]}, must(authority.New(genesis)), []*authority.Record{genesis}, seed%4 == 0}
+		compareWithModel(t, seed, g, g.grow(g.nextOfNewTerms))
+		for ; len(g.held) > 10; g.held = g.held[:len(g.held)-5] { // In the end few grants are live.
+			g.shuffle()
+			compareWithModel(t, seed, g, g.held)
+			for _, r := range g.held {
+				if g.graph.Live(r.ID()) && slices.ContainsFunc(g.held, func(cut *authority.Record) bool {
+					return cut.Successor() != authority.RecordID{} && cut.Target() == r.Via() && !g.graph.Live(r.Via()) && !slices.Contains(cut.Keep(), r.ID())
+				}) {
+					carried++
+				}
 			}
 		}
 	}
