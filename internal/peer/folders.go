@@ -8,6 +8,7 @@ import (
 	"harborline/internal/app/documents/foldersync"
 	"harborline/internal/app/guard/audience"
 	"harborline/internal/app/lookup/events"
+	"harborline/internal/app/lookup/publication"
 	"harborline/internal/app/merging/moves"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
@@ -25,6 +26,10 @@ func (p *Peer) openFolders() (err error) {
 		Moves: func(space authority.SpaceID) moves.Service { return p.holder(space).Documents.Moves() },
 		CheckNew: func(scope vault.Scope) error {
 			return p.holder(scope.Space).catalog.CheckNotGuestGroup(scope, "another file")
+		},
+		IsPublished: func(doc vault.Doc) bool {
+			copies, err := p.holder(doc.Scope.Space).Publishing.Publications().AllCopies(doc)
+			return doc.Scope.ID != doc.Scope.Space.Public() && (err != nil || slices.ContainsFunc(copies, publication.Copy.Up))
 		},
 		OnDelete:  p.Publishing.TakeDownForFolder,
 		OnMove:    p.Publishing.MovedForFolder,

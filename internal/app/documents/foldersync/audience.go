@@ -81,6 +81,7 @@ func (f *folder) holdBack(batch []*upload) {
 func (f *folder) judge(batch []*upload) {
 	f.traceOutlines(batch)
 	f.traceHolds(batch)
+	f.traceHoldsElsewhere(batch)
 	f.traceFolders(batch)
 	wider := map[vault.Scope]bool{}
 	isNarrower := func(from vault.Scope) bool {
@@ -111,6 +112,7 @@ func (f *folder) judge(batch []*upload) {
 	}
 	f.question(judged)
 	each(f.disk, asked, false, func(u *upload, in dir, base string) error { return f.ask(guard, u, in, base) })
+	f.holdTakeovers(judged)
 	for _, u := range judged {
 		f.keepQuestion(u)
 		if guarded, isHeld := errors.AsType[heldError](u.err); u.asked != nil && isHeld { // One answer settles both.
@@ -187,6 +189,7 @@ func (f *folder) ask(guard audience.Guard, u *upload, in dir, base string) error
 
 func (f *folder) hold(u *upload, why heldError) {
 	u.err = why
+	f.markHeld(u, why)
 	r := record{Kind: held, Name: u.name, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, From: why.from, Hold: &hold{Reason: why.reason, Back: u.back, Of: u.heldOf, Terms: why.terms}}
 	if u.original.record != nil {
 		r.Hold.Of = cmp.Or(u.heldOf, u.original.Resource)
@@ -281,6 +284,11 @@ func traceOf(id fileID, at stamp, name string) trace {
 	return trace{fileID{Inode: at.Inode}, path.Base(name)}
 }
 
+func (r *record) trace() trace {
+	at, id := r.lastSeen()
+	return traceOf(id, at, r.Name)
+}
+
 // traceFolders finds the other scopes whose folders have, or had, the uploads' files.
 func (f *folder) traceFolders(batch []*upload) {
 	bySum, byTrace, byHead := map[sum][]*upload{}, map[trace][]*upload{}, map[uint64][]*upload{}
@@ -314,7 +322,7 @@ func (f *folder) traceFolders(batch []*upload) {
 		found[u].add(from)
 	}
 	visit := func(r *record, from vault.Scope) {
-		for _, u := range slices.Concat(bySum[r.Sum], byTrace[traceOf(r.File, r.Stamp, r.Name)], byHold[r.Resource]) {
+		for _, u := range slices.Concat(bySum[r.Sum], byTrace[r.trace()], byHold[r.Resource]) {
 			if note(u, from); r.Resource != (item.ResourceID{}) {
 				u.noteOriginal(original{r, from})
 			}

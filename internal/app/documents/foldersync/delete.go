@@ -53,8 +53,8 @@ func (f *folder) pushDeletions() error {
 			f.holdGone(hold)
 		}
 		if r := f.index.at(k); r != nil {
-			// To take out a file that went back to an earlier version is to ask for the current one.
-			if hold != nil && hold.Hold.Back != nil || hidden.stamps.has(r.Stamp.unmoved()) || hidden.ids.has(r.File) {
+			// Earlier releases noted a hold only under the file's name.
+			if r.Held == nil && hold != nil && hold.Hold.Back != nil || hidden.stamps.has(r.Stamp.unmoved()) || hidden.ids.has(r.File) {
 				f.index.doubt(r)
 				r = f.index.at(k)
 			}
@@ -101,7 +101,7 @@ func (f *folder) hiddenFiles() hidden {
 	return found
 }
 
-// pushDeletion deletes a missing file's document, unless the file may be on its way to another folder.
+// pushDeletion deletes a missing file's document, unless the file was held or may be on its way to another folder.
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
 	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write {
@@ -110,7 +110,7 @@ func (f *folder) pushDeletion(r *record) error {
 			f.intendToEnd(r, doc.version)
 		case mayBeDrag:
 			f.intendToEnd(r, r.Version)
-		default:
+		case r.Held == nil:
 			if err := f.end(r, doc); err != nil {
 				return err
 			}

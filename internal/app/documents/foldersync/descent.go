@@ -85,19 +85,17 @@ func (f *folder) hasLeft(r *record) bool {
 type kin struct {
 	// byStem has them all, by their names without the extension.
 	byStem  map[string][]*record
-	byWords map[uint64][]*record
+	byWords sketches
 	// vanished have just left their names, and edited are open in an office program. Neither kind is text.
 	vanished, edited []*record
 }
 
 func (f *folder) gatherKin() kin {
-	found := kin{byStem: map[string][]*record{}, byWords: map[uint64][]*record{}}
+	found := kin{byStem: map[string][]*record{}, byWords: sketches{}}
 	for _, r := range f.index.records[held] {
 		name := loosest.fold(stem(r.Name))
 		found.byStem[name] = append(found.byStem[name], r)
-		for _, phrase := range r.Hold.Words {
-			found.byWords[phrase] = append(found.byWords[phrase], r)
-		}
+		found.byWords.add(r)
 		switch {
 		case r.Hold.Words != nil:
 		case f.hasLeft(r) && (r.Hold.Gone == 0 || time.Since(time.Unix(r.Hold.Gone, 0)) < likeFor):
@@ -115,10 +113,37 @@ func (k kin) of(u *upload) (alike []*record) {
 			alike = append(alike, r)
 		}
 	}
+	if alike = append(alike, k.byWords.like(u.data)...); u.was != nil {
+		return alike
+	}
+	// "Save as" and "Export" propose the same name, with another extension or an addition.
+	name := loosest.fold(path.Base(u.name))
+	for end, letter := range name + "." {
+		if !isWordPart(letter) {
+			alike = append(alike, k.byStem[name[:end]]...)
+		}
+	}
+	return append(alike, k.edited...)
+}
+
+// sketches has held files by the phrases of their sketches.
+type sketches map[uint64][]*record
+
+func (s sketches) add(r *record) {
+	for _, phrase := range r.Hold.Words {
+		s[phrase] = append(s[phrase], r)
+	}
+}
+
+// like returns those of which some content has a third.
+func (s sketches) like(content []byte) (alike []*record) {
+	if len(s) == 0 {
+		return nil
+	}
 	shared, seen := map[*record]int{}, set[uint64]{}
 	for _, length := range []int{phraseWords - 1, phraseWords} {
-		for _, phrase := range phrases(u.data, length) {
-			if sources := k.byWords[phrase]; len(sources) > 0 && !seen.has(phrase) {
+		for _, phrase := range phrases(content, length) {
+			if sources := s[phrase]; len(sources) > 0 && !seen.has(phrase) {
 				seen.add(phrase)
 				for _, r := range sources {
 					shared[r]++
@@ -131,17 +156,7 @@ func (k kin) of(u *upload) (alike []*record) {
 			alike = append(alike, r)
 		}
 	}
-	if u.was != nil {
-		return alike
-	}
-	// "Save as" and "Export" propose the same name, with another extension or an addition.
-	name := loosest.fold(path.Base(u.name))
-	for end, letter := range name + "." {
-		if !isWordPart(letter) {
-			alike = append(alike, k.byStem[name[:end]]...)
-		}
-	}
-	return append(alike, k.edited...)
+	return alike
 }
 
 // sketch stands for a text by the least hashes of its phrases. Another text has

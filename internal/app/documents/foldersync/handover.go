@@ -21,6 +21,8 @@ type incoming struct {
 	asOf   time.Time
 	sizes  set[int64]
 	inodes set[uint64]
+	// unread is set if one of them is new, and has yet to be read.
+	unread bool
 	// gone are the files that have just left it.
 	gone []goneFile
 }
@@ -40,7 +42,7 @@ func (in *incoming) mayHave(file stamp) bool {
 
 // publishIncoming follows a pass that began at some time. A held file is known by its record instead, since it may wait for long.
 func (f *folder) publishIncoming(began time.Time) {
-	in := &incoming{began, set[int64]{}, set[uint64]{}, nil}
+	in := &incoming{asOf: began, sizes: set[int64]{}, inodes: set[uint64]{}}
 	if len(f.siblings()) > 1 {
 		in.gone = f.listGone()
 	}
@@ -52,6 +54,7 @@ func (f *folder) publishIncoming(began time.Time) {
 			if _, isHeld := errors.AsType[heldError](c.err); !isHeld && (c.err == nil || f.index.at(f.Naming.key(c.name)) == nil) {
 				in.sizes.add(c.stamp.Size)
 				in.inodes.add(c.stamp.Inode)
+				in.unread = in.unread || c.err == nil && f.index.at(f.Naming.key(c.name)) == nil
 			}
 		}
 	}
@@ -67,7 +70,7 @@ type original struct {
 // noteOriginal keeps the likeliest of the records that match an upload.
 func (u *upload) noteOriginal(other original) {
 	likeness := func(r *record) (points int) {
-		for _, sign := range []bool{traceOf(r.File, r.Stamp, r.Name) == traceOf(u.id, u.stamp, u.name), r.Kind != departed, path.Base(r.Name) == path.Base(u.name)} {
+		for _, sign := range []bool{r.trace() == traceOf(u.id, u.stamp, u.name), r.Kind != departed, path.Base(r.Name) == path.Base(u.name)} {
 			if points *= 2; sign {
 				points++
 			}

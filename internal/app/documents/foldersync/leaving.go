@@ -19,7 +19,7 @@ import (
 //  1. If one with the same or fewer readers has just made a document of the file, the two are an open move, as after `mv`.
 //     A cut, a deletion or an erasure that was made meanwhile then reaches the copy.
 //  2. While one may be about to send the file, holds it, cannot read it, or has it in a document that is not saved, nothing happens.
-//  3. Otherwise the document is deleted. If rule 1 applies soon after, that becomes a move too.
+//  3. Otherwise the document is deleted, unless the file was held when it left and has gone nowhere. If rule 1 applies soon after, that becomes a move too.
 
 var errLeaving = errors.New("its file has left this folder, and it stays listed until that is saved in the other synced folder")
 
@@ -74,7 +74,10 @@ func (f *folder) endLeaving() error {
 		} else if doc == nil {
 			over = append(over, r)
 		} else if complete && !f.isOnItsWay(r, answers, others) {
-			if over = append(over, r); !service.IsLeaving(r.Resource) {
+			if gone, wasHeld := f.holdGoneAt(r, others); wasHeld && !f.haveReadNewFiles(gone) { // It may be on its way back, or onward.
+				continue
+			}
+			if over = append(over, r); !service.IsLeaving(r.Resource) && (r.Held == nil || f.hasArrived(r)) {
 				if err := f.end(r, doc); err != nil {
 					return err
 				}
@@ -108,7 +111,8 @@ func (f *folder) wasMovedByAnother(resource item.ResourceID) bool {
 
 // isOnItsWay is rule 2.
 func (f *folder) isOnItsWay(r *record, answers []*incoming, others []*folder) bool {
-	return slices.ContainsFunc(answers, func(in *incoming) bool { return in.mayHave(r.Stamp) }) ||
+	file, _ := r.lastSeen()
+	return slices.ContainsFunc(answers, func(in *incoming) bool { return in.mayHave(file) }) ||
 		slices.ContainsFunc(others, func(other *folder) bool {
 			if other.index.holds(r, f.scope) { // first, since the hold ends only after the arrival
 				return true
@@ -189,7 +193,11 @@ func (f *folder) isBack(u *upload, doc *listed) bool {
 func (f *folder) partFromDragged(batch []*upload) error {
 	others := f.neighbours()
 	for _, u := range batch {
-		if u.err != nil || u.was == nil || !u.needsContent() || !u.was.File.certain() || u.id == u.was.File {
+		if u.err != nil || u.was == nil || !u.needsContent() {
+			continue
+		}
+		synced, id := u.was.lastSeen()
+		if !id.certain() || u.id == id || u.cameBack {
 			continue
 		}
 		for _, other := range others {
@@ -200,7 +208,7 @@ func (f *folder) partFromDragged(batch []*upload) error {
 				}
 				u.err = errLater
 				break
-			} else if !in.isFrom(u.change.since) || in.inodes.has(u.was.Stamp.Inode) && time.Since(u.change.since) < maxWait {
+			} else if !in.isFrom(u.change.since) || in.inodes.has(synced.Inode) && time.Since(u.change.since) < maxWait {
 				u.putOffFor(other)
 			}
 		}
@@ -211,10 +219,11 @@ func (f *folder) partFromDragged(batch []*upload) error {
 // hasFileOf reports whether the very file of another folder's record has come here. Any goroutine may call it.
 func (x *index) hasFileOf(left *record) bool {
 	a := x.arrivalOf(left.Resource)
-	if x.anyHold(func(r *record) bool { return r.File == left.File }) {
+	_, id := left.lastSeen()
+	if x.anyHold(func(r *record) bool { return r.File == id }) {
 		return true
 	}
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return a != nil && x.byResource[a.Resource] != nil && x.byResource[a.Resource].File == left.File
+	return a != nil && x.byResource[a.Resource] != nil && x.byResource[a.Resource].File == id
 }

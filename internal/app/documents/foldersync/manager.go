@@ -66,6 +66,8 @@ type Config struct {
 	OnHold func(vault.Scope)
 	// CheckNew says why a scope takes no new documents, even from a writer.
 	CheckNew func(vault.Scope) error
+	// IsPublished reports whether a document may have a public copy.
+	IsPublished func(vault.Doc) bool
 	// OnDelete is told when a folder is about to delete a document, and reports whether a public copy comes down with it.
 	OnDelete func(vault.Scope, item.ResourceID) bool
 	// OnMove is told when a document goes on as one of another folder, and reports whether that takes a public copy down.

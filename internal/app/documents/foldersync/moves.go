@@ -99,6 +99,7 @@ func (f *folder) findMoves() *shuffle {
 	s.matchFiles()
 	s.matchDirectories()
 	s.dropMistaken()
+	s.matchHeld()
 	s.matchContent()
 	s.matchCase()
 	s.dropSaves()
@@ -331,14 +332,14 @@ func (s *shuffle) matchCase() {
 }
 
 // dropSaves leaves out the renames that are steps of a save. There the document stays with its name.
+// So it does if a held file is put over another, which would otherwise delete that one's.
 func (s *shuffle) dropSaves() {
 	var saves []key
 	for k, m := range s.targets {
 		from, to := m.from.Name, m.to.name
-		backedUp := s.changes[s.Naming.key(from)] != nil && isScratchOf(to, from)
 		savedOver := s.index.at(k) != nil && s.sources[k].from == nil &&
-			(isScratchOf(from, to) || series(from) != series(to) && strings.Contains(path.Base(from), stem(to)))
-		if backedUp || savedOver {
+			(m.from.Held != nil || isScratchOf(from, to) || series(from) != series(to) && strings.Contains(path.Base(from), stem(to)))
+		if savedOver || s.isBackedUp(m) {
 			saves = append(saves, k)
 		}
 	}
@@ -351,8 +352,11 @@ var scratchWord = lazyre.New(`(?i)(^|[^a-z])(bak|backups?|old|orig|tmp|temp)([^a
 
 // isScratchOf reports whether a program might give a name to a backup of a file, or to a save in progress.
 func isScratchOf(name, file string) bool {
-	return !strings.EqualFold(path.Ext(series(name)), path.Ext(series(file))) ||
-		scratchWord.MatchString(path.Base(name)) && !scratchWord.MatchString(path.Base(file))
+	return hasOtherType(name, file) || scratchWord.MatchString(path.Base(name)) && !scratchWord.MatchString(path.Base(file))
+}
+
+func hasOtherType(name, file string) bool {
+	return !strings.EqualFold(path.Ext(series(name)), path.Ext(series(file)))
 }
 
 func stem(name string) string { return strings.TrimSuffix(path.Base(name), path.Ext(name)) }
@@ -409,7 +413,9 @@ func (s *shuffle) apply() error {
 		moved := *m.from
 		moved.Name, moved.Moved, moved.Generation, moved.Asked = m.to.name, true, 0, ""
 		s.index.put(moved)
-		delete(s.missing, from)
+		if s.index.records[held][from] == nil { // Otherwise its hold has yet to leave that name.
+			delete(s.missing, from)
+		}
 		s.unsynced.entry(m.from.Name)
 		s.unsynced.entry(moved.Name)
 	}

@@ -42,6 +42,8 @@ type upload struct {
 	// was is the file's record, and renamed is set if its document is to have a new name.
 	was     *record
 	renamed bool
+	// cameBack is set if it has just come back from another folder.
+	cameBack bool
 	// madeFrom is set if its record's version has been thinned away, to the nearest ancestor that is left.
 	madeFrom item.ID
 	// undoes is set if it has gone back to an earlier version, and undid is what its record is to say of that.
@@ -94,6 +96,7 @@ func (f *folder) push() error {
 	}
 	f.awaitSiblings(batch)
 	each(f.disk, batch, false, f.take)
+	f.takeBackDragged(batch)
 	for _, u := range batch {
 		if u.err == nil && !f.caughtUp && u.stamp.Modified < f.opened.UnixNano() && (u.sum != u.was.Sum || u.renamed || u.was.Outdated || u.was.Sending != sum{}) {
 			u.change.differs, u.err = true, errLater

@@ -40,7 +40,7 @@ type goneFiles struct {
 
 // noteGone keeps a missing file among those that a new one may come from.
 func (f *folder) noteGone(r *record) {
-	if fate, _ := f.fate(r); !r.Doubted {
+	if fate, _ := f.fate(r); !r.Doubted && r.Held == nil {
 		f.justGone = append(f.justGone, goneFile{r, f.scope, fate != replicate.Erased, time.Now()})
 	}
 }

@@ -51,3 +51,42 @@ func (p Pairs) Among(other Pairs) (shared Pairs) {
 	}
 	return shared
 }
+
+// Relation is what the words of a file show of its tie to a version.
+type Relation uint8
+
+// The relations.
+const (
+	// NotShown is that of a file or a version whose words are not known, and of an empty file.
+	NotShown Relation = iota
+	// Continues is that of a file that only lacks words, or shares half the pairs of whichever text is shorter. Anything continues an empty version.
+	Continues
+	Unrelated
+)
+
+// RelationOf compares a file with a version.
+func (s Scope) RelationOf(ctx context.Context, file *File, resource item.ResourceID, version item.ID) Relation {
+	old, err := s.textOf(ctx, resource, version)
+	mine := file.text(ctx)
+	switch {
+	case err != nil:
+		return NotShown
+	case old.blank || old.known && len(old.words) == 0:
+		return Continues
+	case len(old.words) == 0 || len(mine.words) == 0:
+		return NotShown
+	}
+	a, b := mine.asRead().pairs(), old.asRead().pairs()
+	if 2*len(a.Among(b)) >= min(len(a), len(b)) || len(mine.inserted(old)) == 0 {
+		return Continues
+	}
+	return Unrelated
+}
+
+// asRead leaves out a text's markup, which unrelated files share.
+func (t text) asRead() text {
+	if len(t.shown) > 0 {
+		return text{words: t.shown}
+	}
+	return t
+}
