@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -17,7 +16,7 @@ import (
 func (j Job) run(ctx context.Context, input io.Reader) ([]byte, error) {
 	program, err := executable()
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCrashed, err)
+		return nil, notStarted(err)
 	}
 	in, out := &feed{r: input}, &cappedBuffer{room: j.limits.Output}
 	cmd := exec.CommandContext(ctx, program, append([]string{marker, j.name}, j.args...)...)
@@ -25,7 +24,7 @@ func (j Job) run(ctx context.Context, input io.Reader) ([]byte, error) {
 	cmd.WaitDelay = j.limits.Time // for a process that forked, and left its output open
 	release, err := enclose(cmd)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCrashed, err)
+		return nil, notStarted(err)
 	}
 	defer release()
 	stdin, err := cmd.StdinPipe()
@@ -33,7 +32,7 @@ func (j Job) run(ctx context.Context, input io.Reader) ([]byte, error) {
 		err = cmd.Start()
 	}
 	if err != nil {
-		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrCrashed, err))
+		return nil, cmp.Or(ctx.Err(), notStarted(err))
 	}
 	// The clock starts once the input is in, since fetching that may be slow.
 	_, _ = io.Copy(stdin, in) // a process that stops reading shows in its exit code
@@ -49,13 +48,23 @@ func (j Job) run(ctx context.Context, input io.Reader) ([]byte, error) {
 	case err == nil:
 		return out.kept.Bytes(), nil
 	case !inTime || cmd.ProcessState.ExitCode() == exitTime:
-		return nil, ErrTime
+		return nil, j.cutShort(ErrTime, cmd.ProcessState)
 	case out.room < 0 || cmd.ProcessState.ExitCode() == exitMemory:
 		return nil, ErrMemory
 	case cmd.ProcessState.ExitCode() == exitFailed:
 		return nil, ErrRefused
+	case !cmd.ProcessState.Exited():
+		return nil, j.cutShort(ErrCrashed, cmd.ProcessState)
 	}
 	return nil, ErrCrashed
+}
+
+// cutShort blames the machine for the end of a process that had computed for less than half of its time, as on a laptop that was shut.
+func (j Job) cutShort(failure error, ended *os.ProcessState) error {
+	if ended.UserTime()+ended.SystemTime() < j.limits.Time/2 {
+		return passing{failure}
+	}
+	return failure
 }
 
 func executable() (string, error) {

@@ -22,6 +22,17 @@ var (
 	ErrRefused = fmt.Errorf("%w", ErrCrashed)
 )
 
+// ErrPassing comes with one of those if the machine caused it, and not the input: the process could not start, or was ended before it had had its time on a processor.
+var ErrPassing = errors.New("it may work later")
+
+// passing is a failure with [ErrPassing], which reads as the failure alone does.
+type passing struct{ error }
+
+func (p passing) Unwrap() []error { return []error{p.error, ErrPassing} }
+
+// notStarted is the failure of a process that never ran.
+func notStarted(cause error) error { return passing{fmt.Errorf("%w: %w", ErrCrashed, cause)} }
+
 // marker is the first argument of a job's process. The second is the job's name.
 const marker = "--sandboxed-job"
 

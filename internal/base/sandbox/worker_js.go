@@ -3,7 +3,6 @@ package sandbox
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"syscall/js"
 
@@ -21,7 +20,7 @@ func (j Job) run(ctx context.Context, input io.Reader) ([]byte, error) {
 		"time": j.limits.Time.Milliseconds(), "memory": j.limits.Memory, "room": j.limits.Output,
 	})
 	if err != nil {
-		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrCrashed, err))
+		return nil, cmp.Or(ctx.Err(), notStarted(err))
 	}
 	switch outcome.Get("end").String() {
 	case "done":

@@ -1,13 +1,14 @@
 // Package confined does the work of package merge in a [sandbox.Job], since the texts may be an
 // outsider's. Each call has a new process, so one that is taken over sees no other document.
 //
-// If the process fails, the answer is the one that loses nothing: the texts do not merge.
+// If the texts make the process fail, the answer is the one that loses nothing: they do not merge. If the machine does, there is no answer yet.
 package confined
 
 import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"slices"
 
@@ -67,6 +68,14 @@ func (j job[Answer]) ask(ctx context.Context, in texts) (answer Answer, _ error)
 	return answer, err
 }
 
+// unanswered returns the error of a job that is worth trying again, or nil.
+func unanswered(ctx context.Context, err error) error {
+	if ctx.Err() == nil && errors.Is(err, sandbox.ErrPassing) {
+		return err
+	}
+	return ctx.Err()
+}
+
 func (in texts) encode() []byte {
 	encoded, _ := encoder.Marshal(in) // its fields all have an encoding
 	return encoded
@@ -102,21 +111,21 @@ func init() {
 	})
 }
 
-// Files is [merge.Files]. The only error is that of ctx.
+// Files is [merge.Files]. An error means that it is to be tried again.
 func Files(ctx context.Context, name string, base, a, b []byte) (text []byte, clean bool, _ error) {
 	out, err := mergeJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b})
 	if err != nil {
-		return nil, false, ctx.Err()
+		return nil, false, unanswered(ctx, err)
 	}
 	verdicts.Add(keyOf(name, base, a, b), out.Verdict)
 	return out.Text, out.Clean, nil
 }
 
-// Prose is [merge.Prose]. Its spans are always within its text. The only error is that of ctx.
+// Prose is [merge.Prose]. Its spans are always within its text. An error means that it is to be tried again.
 func Prose(ctx context.Context, name string, base, a, b []byte, with merge.Options) (_ merge.Merged, ok bool, _ error) {
 	out, err := proseJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b, Options: with})
 	if err != nil || out == nil {
-		return merge.Merged{}, false, ctx.Err()
+		return merge.Merged{}, false, unanswered(ctx, err)
 	}
 	spans := slices.Concat(out.Spared, out.Shared)
 	for _, typed := range out.Typed {

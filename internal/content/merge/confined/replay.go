@@ -22,10 +22,10 @@ type Step struct {
 	After         []int
 }
 
-// Combined returns the text that an editor makes of the heads. It reports false if the steps do not give each one's own text. The only error is that of ctx.
+// Combined returns the text that an editor makes of the heads. It reports false if the steps do not give each one's own text. An error means that it is to be tried again.
 func Combined(ctx context.Context, r Replay) (text []byte, ok bool, _ error) {
 	out, err := replayJob.ask(ctx, texts{Replay: r})
-	return out.Text, err == nil && out.Clean, ctx.Err()
+	return out.Text, err == nil && out.Clean, unanswered(ctx, err)
 }
 
 func (r Replay) text() (string, error) {
