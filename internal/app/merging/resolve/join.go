@@ -64,6 +64,8 @@ type joiner struct {
 	history  *ancestry.History
 	sums     map[item.ID]sum
 	wordings *lru.Cache[item.ID, string]
+	// joinedBases has what the bases below the one that is being looked for come to.
+	joinedBases map[string]*draft
 	// crossed returns [vault.Entry.Crossed].
 	crossed func() []item.ID
 	// repeats has, for a version that was built on late work, the one that repeats it without that. It is nil until it is needed.
@@ -76,7 +78,7 @@ func (s Settler) joiner(ctx context.Context, in vault.Scope, resource item.Resou
 	wordings, _ := lru.New[item.ID, string](maxWordings) // only a size below 1 fails
 	return &joiner{
 		Settler: s, ctx: ctx, scope: in, resource: resource, history: ancestry.Of(&s.Node.Reader, in.Space, resource),
-		sums: map[item.ID]sum{}, wordings: wordings, crossed: sync.OnceValue(func() []item.ID { return s.Vault.Crossed(in, resource) }),
+		sums: map[item.ID]sum{}, joinedBases: map[string]*draft{}, wordings: wordings, crossed: sync.OnceValue(func() []item.ID { return s.Vault.Crossed(in, resource) }),
 	}
 }
 
@@ -238,17 +240,34 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 		if bases = []item.ID{first.ID}; first.AfterGap {
 			return none, nil
 		}
-	case len(bases) > 1 && len(bases) <= maxBases && depth < maxBaseDepth:
-		joined, _, err := j.join(bases, depth+1)
-		return joined, err
 	case len(bases) > 1:
-		return none, nil
+		return j.joinedBase(bases, depth)
 	}
 	base, err := j.load(bases[0])
 	if errors.Is(err, document.ErrInvalid) || errors.Is(err, vault.ErrWithheld) {
 		return none, nil
 	}
 	return base, err
+}
+
+// joinedBase joins several bases, which are sorted. People who all merge each other's saves meet the same ones again and again, so each is joined once.
+func (j *joiner) joinedBase(bases []item.ID, depth int) (*draft, error) {
+	if depth == 0 {
+		j.joinedBases = map[string]*draft{}
+	}
+	key := fmt.Sprint(bases)
+	if j.joinedBases[key] == nil {
+		if len(j.joinedBases) >= maxJoinedBases {
+			return noBase(), nil
+		}
+		j.joinedBases[key] = nil // It counts while it is being joined.
+		joined, _, err := j.join(bases, depth+1)
+		if err != nil {
+			return nil, err
+		}
+		j.joinedBases[key] = joined
+	}
+	return new(*j.joinedBases[key]), nil
 }
 
 func noBase() *draft { return &draft{Entry: vault.Entry{Deleted: true}} }

@@ -5,8 +5,8 @@ import "time"
 const (
 	// MaxHeads is how many concurrent versions are joined at a time.
 	MaxHeads = 16
-	// A common base is joined from at most maxBases versions, to a depth of maxBaseDepth.
-	maxBases, maxBaseDepth = 4, 3
+	// A common base is joined from any number of versions, whose own bases may have to be joined first. maxJoinedBases is how many different ones may be.
+	maxJoinedBases = 64
 	// maxJoinsCrossed is how far back the origin of a text is looked for.
 	maxJoinsCrossed = 64
 	// maxStepsKept is for how many edits it is remembered what they took out, and maxWordings how many versions' words one join keeps.
