@@ -157,13 +157,13 @@ func TestWordsThatEachTypedAndTheOtherTookOutStayAndAreAskedAbout(t *testing.T) 
 	}
 }
 
-func TestAWinnerWhoseNameIsBlankedIsKeptWhole(t *testing.T) {
+func TestAWinnerWhoseNameIsReplacedIsKeptWhole(t *testing.T) {
 	const hers, his = "We met Mr Quill.\n", "We met Robin Q.\n"
 	n := newColleagues(t)
 	base := n.begin("We met Robin Quill.\n")
 	n.fork(n.ana, base, hers)
 	n.fork(n.ana, base, his)
-	n.awaitJoined(n.ana, "news:story.md", "[...]")
+	n.awaitJoined(n.ana, "news:story.md", "We met Mr Q.\n")
 	kept := map[string]bool{}
 	for _, doc := range must(n.ana.List(t.Context(), "news", client.ListOptions{}))(t) {
 		kept[string(must(n.ana.ReadAll(t.Context(), testnet.Doc("news:"+doc.Path), ""))(t))] = true

@@ -52,6 +52,8 @@ type alteration struct {
 	now stretch
 	// void is set if it is not applied, held if what it typed is left out, and clashed if it touches one of the other side's.
 	void, held, clashed bool
+	// marked is set if its sentence needs a second look, whatever else has changed there.
+	marked bool
 	// repeated is set if it stands for the same one of the other side's.
 	repeated bool
 }

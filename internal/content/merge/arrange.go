@@ -22,6 +22,8 @@ type arranger struct {
 	// owner has that passage for each token of the base, and at has the alterations at each place, by their indexes.
 	owner []*move
 	at    map[int][]int
+	// index has the index of each alteration.
+	index map[*alteration]int
 	// deleted says of each token of the base whether an alteration takes it out.
 	deleted []bool
 	// placed are the moves that have been made.
@@ -32,7 +34,7 @@ type arranger struct {
 // arrange reports whether all moves could be made.
 func (m *merger) arrange() (order []node, whole bool) {
 	n := len(m.base.tokens)
-	r := &arranger{merger: m, owner: make([]*move, n), deleted: make([]bool, n), at: map[int][]int{}, placed: map[*move]bool{}}
+	r := &arranger{merger: m, owner: make([]*move, n), deleted: make([]bool, n), at: map[int][]int{}, index: map[*alteration]int{}, placed: map[*move]bool{}}
 	moves := slices.DeleteFunc(slices.Concat(m.sides[0].moves, m.sides[1].moves), func(moved *move) bool { return moved.undone })
 	for _, moved := range moves {
 		for i := moved.start; i < moved.end; i++ {
@@ -40,7 +42,7 @@ func (m *merger) arrange() (order []node, whole bool) {
 		}
 	}
 	for i, a := range m.all {
-		if a.void {
+		if r.index[a] = i; a.void {
 			continue
 		}
 		r.at[a.start] = append(r.at[a.start], i)
@@ -103,6 +105,8 @@ func (r *arranger) passage(moved *move, within stretch) {
 		n := node{r.base.tokens[place], [3]int{r.sides[0].to[place], r.sides[1].to[place], place}, absent, r.spared[place]}
 		if r.blanked[place] {
 			n.text, n.spared = Blank, false
+		} else if s, has := r.standIns[place]; has {
+			r.order, n = append(r.order, node{in: nowhere, of: r.index[s.of]}), r.typed(s.of, s.token)
 		}
 		r.order = append(r.order, n)
 	}
@@ -120,14 +124,27 @@ func (r *arranger) apply(i int) {
 			}
 			continue
 		}
-		typed := node{text: a.by.tokens[p.token], in: nowhere, of: i}
-		switch typed.in[a.by.side] = p.token; {
-		case !a.held:
+		switch {
 		case vanishes:
-			continue
-		case typed.text != paragraphEnd || n < len(a.with)-1:
-			typed.text, typed.of = Blank, absent
+		case n == len(a.with)-1 && a.by.tokens[p.token] == paragraphEnd: // It stays though the words are held.
+			r.order = append(r.order, r.asTyped(a, p.token))
+		default:
+			r.order = append(r.order, r.typed(a, p.token))
 		}
-		r.order = append(r.order, typed)
 	}
+}
+
+// typed returns a token of an alteration's, or a [Blank] if that is held.
+func (r *arranger) typed(a *alteration, token int) node {
+	n := r.asTyped(a, token)
+	if a.held {
+		n.text, n.of = Blank, absent
+	}
+	return n
+}
+
+func (r *arranger) asTyped(a *alteration, token int) node {
+	n := node{text: a.by.tokens[token], in: nowhere, of: r.index[a]}
+	n.in[a.by.side] = token
+	return n
 }

@@ -174,29 +174,59 @@ func (m *merger) decide(group []*alteration) {
 	for side := range 2 {
 		undone[side], harm[side] = m.undoneBy(side, group)
 	}
-	if !m.Firm && !m.Verbatim && len(undone[0]) > 0 && len(undone[1]) > 0 && m.isCutBesideEdit(group) {
-		m.lost = [2]bool{true, true} // Either wording would undo a deletion, so the passage gets both changes.
-		for _, a := range group {
-			a.clashed = true
-		}
-		return
-	}
 	winner := m.favoured
 	if !m.Firm && harm[1-winner] < harm[winner] {
 		winner = 1 - winner
 	}
-	m.lost[1-winner] = true
+	loser := m.sides[1-winner]
+	isName := func(token int) bool { return !m.Verbatim && m.exposure(token, loser) != NoName }
+	// Either wording would undo a deletion.
+	bothUndo := !m.Firm && !m.Verbatim && len(undone[0]) > 0 && len(undone[1]) > 0 && m.isCutBesideEdit(group)
+	if bothUndo || !m.Firm && slices.ContainsFunc(undone[winner], isName) && m.canMix(group) {
+		m.lost = [2]bool{true, true}
+		for _, a := range group {
+			a.clashed, a.marked = true, !bothUndo
+		}
+		return
+	}
+	m.lost[loser.side] = true
 	for _, a := range group {
-		if a.clashed = true; a.by.side != winner && !a.repeated {
+		if a.clashed = true; a.by == loser && !a.repeated {
 			a.drop()
 		}
 	}
-	for _, token := range undone[winner] {
-		m.spared[token] = true
-		if !m.Verbatim && (m.Strict || m.exposure(token, m.sides[1-winner]) != NoName) {
-			m.blanked[token], m.lost[winner] = true, true
+	for _, a := range group {
+		if a.by != loser {
+			continue
+		}
+		kept := within(undone[winner], a.stretch)
+		if a.void && slices.ContainsFunc(kept, isName) && m.putIn(a, group) {
+			m.lost[winner] = true
+			continue
+		}
+		for _, token := range kept {
+			if m.spared[token] = a.takesOut(token); isName(token) || m.Strict && !m.Verbatim && m.spared[token] {
+				m.blanked[token], m.lost[winner] = true, true
+			}
 		}
 	}
+}
+
+// within returns those of some tokens, which are in order, that a stretch has.
+func within(tokens []int, s stretch) []int {
+	takeUpTo(&tokens, s.start)
+	return takeUpTo(&tokens, s.end)
+}
+
+// takesOut reports whether a word that an alteration replaces may have told something, which its own wording does not.
+func (a *alteration) takesOut(token int) bool {
+	old := a.by.base.wordAt(token)
+	if token-a.start < len(a.with) {
+		if p := a.with[token-a.start]; p.move == nil && a.by.wordAt(p.token).respells(old) {
+			return false
+		}
+	}
+	return !old.isGrammar()
 }
 
 // isCutBesideEdit reports whether one side of a clash only deletes, and only words that the other has left alone.
@@ -238,11 +268,10 @@ func (m *merger) undoneBy(side int, group []*alteration) (kept []int, harm int) 
 
 // exposure returns that of a word of the base which a side has deleted.
 func (m *merger) exposure(token int, by *revision) Exposure {
-	w := word{text: strings.ToLower(m.base.tokens[token]), form: m.base.form(token)}
-	switch {
+	switch w := m.base.wordAt(token); {
 	case w.form == asName:
 		return Name
-	case w.form == opening && !w.slight() && !by.has(w.text):
+	case w.form == opening && !w.slight() && !w.isGrammar() && !by.has(w.text):
 		return PerhapsName
 	}
 	return NoName

@@ -162,7 +162,9 @@ func (p *printer) isInList(n node) bool {
 
 func (p *printer) noteEdits(applied []*alteration) {
 	for _, a := range applied {
-		if (!a.isWhole() || a.by.followsOpenLine(a.now.start)) && !a.clashed && !a.repeated {
+		if a.marked {
+			p.edited[0], p.edited[1] = append(p.edited[0], p.out.Len()), append(p.edited[1], p.out.Len())
+		} else if (!a.isWhole() || a.by.followsOpenLine(a.now.start)) && !a.clashed && !a.repeated {
 			p.edited[a.by.side] = append(p.edited[a.by.side], p.out.Len())
 		}
 	}

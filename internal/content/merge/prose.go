@@ -10,7 +10,7 @@ import (
 type Options struct {
 	// Firm gives every passage that clashes the wording of a.
 	Firm bool
-	// Strict puts a [Blank] for every word that a clash would keep though the other side deleted it. Otherwise only one that is written like a name gets it.
+	// Strict puts a [Blank] for every word that a clash would keep though the other side deleted it. Otherwise only a name may get it, as standins.go says.
 	// Verbatim puts none.
 	Strict, Verbatim bool
 	// Hold has the IDs of the typed passages to leave out. One that replaced other words, or is part of a rewording, leaves a [Blank].
@@ -22,7 +22,7 @@ type Merged struct {
 	Text []byte
 	// Lost says of each side whether Text lacks some of its wording.
 	Lost [2]bool
-	// Typed are the passages that only one side has, and Spared the words that a clash has kept though one side deleted them.
+	// Typed are the passages that only one side has, and Spared the words that a clash has kept though one side took them out.
 	Typed  []Typed
 	Spared []Span
 	// Shared are the sentences that both changed.
@@ -73,6 +73,8 @@ type merger struct {
 	tied stretch
 	// spared are the tokens of the base that a clash has kept against a deletion, and blanked those of them that become a [Blank].
 	spared, blanked map[int]bool
+	// standIns has those for which a word of the loser's is put in.
+	standIns map[int]standIn
 	// torn is set if a move could not be made, whichever side wins.
 	torn bool
 	// mixing is set to apply both wordings of a clash, where they are for different words.
@@ -80,7 +82,7 @@ type merger struct {
 }
 
 func newMerger(base, a, b []byte, with Options) *merger {
-	m := &merger{Options: with, spared: map[int]bool{}, blanked: map[int]bool{}}
+	m := &merger{Options: with, spared: map[int]bool{}, blanked: map[int]bool{}, standIns: map[int]standIn{}}
 	if bytes.Compare(a, b) > 0 {
 		a, b, m.favoured = b, a, 1
 	}

@@ -154,6 +154,15 @@ func (l *tokenized) wordings(units []stretch) []string {
 	return texts
 }
 
+// wordAt returns a token without its neighbours. A single letter that begins a sentence, and has no stop, is no initial.
+func (l *tokenized) wordAt(i int) word {
+	w := word{text: strings.ToLower(l.tokens[i]), form: l.form(i)}
+	if w.form == opening && l.between[i] && utf8.RuneCountInString(w.text) == 1 && isWord(l.tokens[i+1]) {
+		w.form = noCapital
+	}
+	return w
+}
+
 // form says how the word at a token is written.
 func (l *tokenized) form(i int) form {
 	switch token := l.tokens[i]; {
