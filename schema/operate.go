@@ -106,6 +106,8 @@ type SpaceStatus struct {
 	Released bool `json:"released,omitempty"`
 	// Locked are the scopes with documents that this device has no key to. They are not counted while it catches up.
 	Locked []LockedScope `json:"locked,omitempty"`
+	// HeldBack counts, by scope, the documents that this device is not given until a writer has reviewed them.
+	HeldBack map[string]int `json:"held_back,omitempty"`
 	// Damaged names the documents that await repair, by path or else by ID.
 	Damaged []string `json:"damaged,omitempty"`
 	// Unerased names the documents, as SCOPE:PATH, that still have a text which was erased where they were moved from or to.

@@ -9,14 +9,14 @@ type Question struct {
 	Resource  string `json:"resource"`
 	Path      string `json:"path"`
 	// Holds is set if the document has words that one person took out while another kept or typed them. It is kept from new readers meanwhile.
-	Holds bool `json:"holds,omitempty"`
-	// Words are those words. They are left out if this device cannot read the version that asked.
-	Words []string `json:"words,omitempty"`
+	Holds bool `json:"holds"`
+	// Words are those words. There are none if this device cannot read the version that asked.
+	Words []string `json:"words"`
 	// HeldOut is set for a conflict copy whose passage with those words was held out of its document. Mine is set if this person wrote it.
 	HeldOut bool `json:"held_out,omitempty"`
 	Mine    bool `json:"mine,omitempty"`
 	// Sentences are those that both changed, and that need a second look.
-	Sentences []string `json:"sentences,omitempty"`
+	Sentences []string `json:"sentences"`
 }
 
 // AnswerRequest says that a document may stay as it is.

@@ -47,6 +47,8 @@ type Scope struct {
 	Public bool   `json:"public,omitempty"`
 	// Level is this device's level on the scope.
 	Level Level `json:"level"`
+	// HeldBack counts its documents that this device is not given until a writer has reviewed them. It is set only when one scope is looked up.
+	HeldBack int `json:"held_back,omitempty"`
 	// ForGuest marks a group that holds only a guest's copy of one document. It takes no other document.
 	ForGuest bool `json:"for_guest,omitempty"`
 	// GuestTitle is the name of that document, once it is here.

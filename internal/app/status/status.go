@@ -152,6 +152,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	}
 	var awaited int
 	out.Locked, awaited = r.lockedDocuments(space, out.State, problem)
+	out.HeldBack = r.heldBack(space, problem)
 	switch out.Parked = errors.Is(status.Problem, replicate.ErrParked); {
 	case out.Parked:
 		out.Reason = status.Problem.Error()
@@ -271,6 +272,22 @@ func (r *Reporter) lockedDocuments(space authority.SpaceID, state schema.SyncSta
 		}
 	}
 	return scopes, awaited
+}
+
+// heldBack counts, by scope, the documents that wait for a writer before this device gets them.
+func (r *Reporter) heldBack(space authority.SpaceID, problem func(string, ...any)) map[string]int {
+	if r.Role == mesh.RoleCommunity {
+		return nil
+	}
+	counts := map[string]int{}
+	for _, id := range r.Catalog.ReadableScopes(space) {
+		in := vault.Scope{Space: space, ID: id}
+		if n := r.Vault.HeldBack(in); n > 0 {
+			counts[id.String()] = n
+			problem("%d documents of %s wait for a writer's review, and are not listed here until then", n, r.Catalog.ScopePath(in))
+		}
+	}
+	return counts
 }
 
 // describePending leaves out the adding of a host, which takes nothing from anyone.

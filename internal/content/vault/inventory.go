@@ -31,6 +31,8 @@ type inventory struct {
 	listings map[item.ID][]listing
 	// withheld has the listings without a key.
 	withheld []listing
+	// heldBack has, for each document that has been withheld for no final reason, the version that was listed last.
+	heldBack map[seal.Subject]item.ID
 	// drawn has the pages that were made with each horizon, by how many they say that they are. An attempt that was broken off leaves fewer.
 	drawn map[drawing]map[uint32][]*page
 	// unread is set if a note could not be read, so that the notes have to be gone through again.
@@ -98,7 +100,7 @@ func (s *scope) withInventory(fn func(*inventory)) {
 	defer x.mu.Unlock()
 	if x.pages == nil {
 		x.pages, x.listings, x.unread = map[item.ID]*page{}, map[item.ID][]listing{}, true
-		x.drawn = map[drawing]map[uint32][]*page{}
+		x.drawn, x.heldBack = map[drawing]map[uint32][]*page{}, map[seal.Subject]item.ID{}
 	}
 	if x.unread {
 		x.unread = false
@@ -145,8 +147,11 @@ func (x *inventory) add(p *page) {
 	}
 	for _, l := range p.Listings {
 		x.listings[l.Item] = append(x.listings[l.Item], listing{l, p})
-		if _, _, withholds := l.Withholds(); withholds {
+		if why, of, withholds := l.Withholds(); withholds {
 			x.withheld = append(x.withheld, listing{l, p})
+			if why == seal.Unexplained && of != (seal.Subject{}) { // Earlier releases name no document, and list deletions so too.
+				x.heldBack[of] = l.Item
+			}
 		}
 	}
 }

@@ -24,6 +24,9 @@ func (l lsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if scope, err := c.Resolve(ctx, l.Scope.Scope); err == nil && scope.HeldBack > 0 {
+		e.note("This list lacks %s that a writer has yet to review.", count(scope.HeldBack, "document"))
+	}
 	if e.json { // A script can get all that it is given.
 		docs = slices.DeleteFunc(docs, func(d client.Document) bool {
 			if d.OnlySetAside {

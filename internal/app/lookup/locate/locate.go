@@ -88,9 +88,20 @@ func (f *Finder) FindCurrent(doc schema.Doc) (at Document, err error) {
 		if !report.State.UpToDate() && report.State != freshness.Offline { // An offline device says as of when it answers.
 			err = f.notCurrent(at.Scope, report)
 		}
-		err = cmp.Or(f.CheckNamed(at.Scope), err)
+		err = cmp.Or(f.CheckNamed(at.Scope), f.unlessHeldBack(at.Scope, doc, err))
 	}
 	return at, About(doc, err)
+}
+
+// unlessHeldBack rewords the failure to find a path, if one of the documents that wait for review may have it.
+func (f *Finder) unlessHeldBack(in vault.Scope, doc schema.Doc, err error) error {
+	if !errors.Is(err, vault.ErrNotFound) {
+		return err
+	} else if n := f.Vault.HeldBack(in); n > 0 {
+		return schema.Errorf(schema.CodeNotFound, "%q: it is not among the documents that you can read, but %d more wait for a writer's review", input.Clip(doc.String()), n).
+			WithHint("ask a writer to look at `harborline question list`")
+	}
+	return err
 }
 
 // unlessMissed refuses a question about something that is named by its ID and is not here, if this peer's copy is

@@ -277,5 +277,7 @@ func (r *Resolver) Describe(text string) (schema.Scope, error) {
 	if err != nil {
 		return schema.Scope{}, err
 	}
-	return r.Catalog.DescribeScope(scope), nil
+	described := r.Catalog.DescribeScope(scope)
+	described.HeldBack = r.Catalog.Vault.HeldBack(scope)
+	return described, nil
 }

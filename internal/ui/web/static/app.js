@@ -11,6 +11,7 @@ import { followInbox } from './inbox.js';
 import { notifying } from './notifications.js';
 import { peoplePage } from './people.js';
 import { publishedPage } from './publish.js';
+import { followHolds } from './questions.js';
 import { pages, topBanners } from './registry.js';
 import { reviewPage } from './review.js';
 import { scopePage } from './scope.js';
@@ -85,6 +86,7 @@ async function start() {
   route();
   follow();
   followInbox(notifying);
+  followHolds();
   entered?.();
 }
 

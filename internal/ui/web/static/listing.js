@@ -2,7 +2,8 @@
 import { call } from './api.js';
 import { banner, empty, fill, h, icon, link, named, opening } from './dom.js';
 import { isProse, newDocument } from './files.js';
-import { aboutScope, fromStore, live, liveNames, may, scopeOf, statusOf } from './store.js';
+import { isHeld } from './questions.js';
+import { aboutScope, fromStore, live, liveNames, may, scopeOf, statusOf, store } from './store.js';
 import { droppedFiles, folderActions } from './tree.js';
 import { button, paged, report } from './ui.js';
 import { onPhone } from './platform.js';
@@ -14,7 +15,7 @@ export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
   return h('li', h('a.row', { href: docHref(doc, ...(doc.deleted ? ['history'] : [])) },
     icon(isProse(doc.path) ? 'text' : 'file'),
     h('span.what',
-      h('strong', named(label), doc.disputed ? flag('warn', 'Disputed') : doc.set_aside > 0 && may('write', doc.scope) && flag('warn', 'To review'), doc.concurrent && !doc.damaged && flag('warn', 'Edited in two places'), doc.damaged && flag('bad', 'Being repaired'), doc.online_only && flag('warn', 'Online only')),
+      h('strong', named(label), doc.disputed ? flag('warn', 'Disputed') : doc.set_aside > 0 && may('write', doc.scope) && flag('warn', 'To review'), isHeld(doc) && flag('warn', 'Kept from new readers'), doc.concurrent && !doc.damaged && flag('warn', 'Edited in two places'), doc.damaged && flag('bad', 'Being repaired'), doc.online_only && flag('warn', 'Online only')),
       h('small', [detail, when(doc.written), !doc.deleted && size(doc.size)].filter(Boolean).join(' · ')),
       extra),
     stateChip(doc.state, doc)));
@@ -30,6 +31,12 @@ export const lockedWords = ({ documents }) => `${count(documents, 'document is',
 const lockedBanner = (locked) => banner('warn', `${lockedWords(locked)}, so this list may be short or old. ${locked.stranded
   ? 'Nobody who is in it has the key. It comes if someone who could read here before is let in again.'
   : 'The key comes when a colleague who has it is online.'}`);
+
+/** @type {(scope: string) => number} */
+export const heldBackIn = (scope) => statusOf(scopeOf(scope)?.space)?.held_back?.[scope] ?? 0;
+
+/** @type {(documents: number) => string} */
+export const heldBackWords = (documents) => `${count(documents, 'document waits', 'documents wait')} for review`;
 
 /** The folder is the one at a depth above the document called within: see folderHref. */
 export function listing(el, signal, scope, deleted, within = '', depth = 0) {
@@ -57,7 +64,7 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
       ? folderRow(...entry, folderHref(entry[1][0], folder() + entry[0]))
       : documentRow(entry, { label: deleted ? entry.path : baseName(entry.path), detail: subject(names, entry.author) }));
     if (entries.length) fill(rows, paged(h('ul.rows'), entries, row, paging));
-    else if (lockedIn(scope)) fill(rows);
+    else if (lockedIn(scope) || heldBackIn(scope)) fill(rows);
     else if (deleted) fill(rows, empty('Nothing has been deleted', 'A deleted document waits here with its history, and can be restored.'));
     else if (scopeOf(scope).for_guest) fill(rows, empty('There is nothing to read just now', 'The document shows here once the team has sent you its latest text.'));
     else fill(rows, empty('No documents yet', writable && 'Write one, or drop files and folders here.'));
@@ -75,8 +82,8 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
   };
   const failed = (error) => fill(rows, banner('bad', explain(error)));
   live({ signal, failed, when: aboutScope(scope), gap: 200, load: () => call('documents', { scope, deleted, set_aside: !deleted }), draw: take });
-  fromStore(signal, () => lockedIn(scope), (locked) => {
-    fill(locks, locked && lockedBanner(locked));
+  fromStore(signal, () => [lockedIn(scope), heldBackIn(scope), store.holds], ([locked, heldBack]) => {
+    fill(locks, locked && lockedBanner(locked), heldBack > 0 && banner('warn', `${heldBackWords(heldBack)}, so this list is short. You get a document once one of its writers has checked it.`));
     draw();
   });
   liveNames(signal, scope, (known) => draw((names = known)));

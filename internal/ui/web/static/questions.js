@@ -1,9 +1,10 @@
 // @ts-check
 // Shows what merges ask of a story's writers, and takes their answers.
 import { call, ref } from './api.js';
-import { banner, fill, h, link } from './dom.js';
-import { aboutDocument, live } from './store.js';
-import { button } from './ui.js';
+import { banner, fill, h, link, named } from './dom.js';
+import { reviewKinds } from './registry.js';
+import { aboutDocument, aboutScope, coalesced, listen, live, may, sleep, store, update } from './store.js';
+import { button, reviewCard } from './ui.js';
 import { docHref } from './words.js';
 
 /**
@@ -48,3 +49,37 @@ export function questionBanners(el, signal, doc) {
     },
   });
 }
+
+const shortestGap = 1000;
+const restFactor = 50; // The peer rests this many times as long as it took to answer.
+
+/** @returns {Question[]} one for each document that the user may write in, and that is kept from new readers */
+const holds = () => [...Map.groupBy(/** @type {Question[]} */ (store.holds ?? []).filter((q) => may('write', q.scope)), (q) => q.resource).values()].map(([first]) => first);
+
+export const isHeld = (/** @type {{ resource: string }} */ { resource }) => holds().some((q) => q.resource === resource);
+
+/** Keeps the store's holds current for good. It has none of their words, which may be erased at any time. */
+export function followHolds() {
+  const load = async () => {
+    /** @type {Question[] | undefined} */
+    const open = await call('questions', {}).catch(() => {}); // the overview reports an outage
+    if (open) update({ holds: open.filter((q) => q.holds && !q.held_out).map(({ question, scope, resource, path }) => ({ question, scope, resource, path })) });
+  };
+  const paced = coalesced(async () => {
+    const began = performance.now();
+    await load();
+    await sleep(restFactor * (performance.now() - began));
+  }, shortestGap);
+  listen(undefined, (/** @type {{ kind: string }} */ event) => {
+    if (event.kind === 'erased' || event.kind === 'scope_lost') update({ holds: [] });
+    if (aboutScope('')(event)) paced();
+  });
+  paced();
+}
+
+reviewKinds.push({
+  pick: holds,
+  card: (/** @type {Question} */ question) => reviewCard('A story is kept from new readers',
+    h('p', named(question.path), ' has words that a colleague took out, or names that may stand for them. Take them out, or keep them.'),
+    link(docHref(question), 'Open it', '.button')),
+});

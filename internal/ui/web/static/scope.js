@@ -4,7 +4,7 @@ import { isRetired } from './devices.js';
 import { empty, fill, h, link, named } from './dom.js';
 import { deleteScope } from './erase.js';
 import { asOf } from './freshness.js';
-import { listing, lockedIn, lockedWords } from './listing.js';
+import { heldBackIn, heldBackWords, listing, lockedIn, lockedWords } from './listing.js';
 import { scopeTabs } from './registry.js';
 import { share } from './share.js';
 import { syncDot } from './sidebar.js';
@@ -53,20 +53,20 @@ export function scopePage(page, pageSignal, id, tab = '', ...folder) {
         admin && button('Delete', () => deleteScope(scope)),
         !scope.public && primary('Share', () => share(scope), { drawing: 'people' })));
     });
-    fromStore(signal, () => syncLine(statusOf(space), store.folders.filter((f) => f.scope === id), lockedIn(id)), ([state, text]) => fill(sync, syncDot(state), text));
+    fromStore(signal, () => syncLine(statusOf(space), store.folders.filter((f) => f.scope === id), lockedIn(id), heldBackIn(id)), ([state, text]) => fill(sync, syncDot(state), text));
     const view = tab === 'access' ? accessView : added.find(({ key }) => key === tab)?.view;
     if (view) view(body, signal, id);
     else listing(body, signal, id, tab === 'deleted', ...folder);
   });
 }
 
-function syncLine({ state = 'offline', last_sync, reason, obstacle, unsaved_documents: unsaved } = {}, folders = [], locked) {
-  const onlyLocked = locked && state === 'in sync';
-  const parts = [onlyLocked ? lockedWords(locked) : obstacle && state === 'behind' ? capital(obstacle) : syncWords[state]];
+function syncLine({ state = 'offline', last_sync, reason, obstacle, unsaved_documents: unsaved } = {}, folders = [], locked, heldBack = 0) {
+  const short = state === 'in sync' && (locked ? lockedWords(locked) : heldBack > 0 && heldBackWords(heldBack));
+  const parts = [short || (obstacle && state === 'behind' ? capital(obstacle) : syncWords[state])];
   if (state === 'offline' || state === 'behind') parts.push(asOf({ last_sync }));
   if (state === 'behind' && reason && !obstacle) parts.push(reason);
   if (state !== 'behind' && obstacle) parts.push(obstacle);
   if (unsaved && state !== 'in sync') parts.push(`${count(unsaved, 'change')} not backed up yet`);
   for (const { dir, state: standing } of folders) parts.push(`${standing === 'paused' ? 'paused in' : 'synced with'} ${dir}`);
-  return [onlyLocked ? 'behind' : state, parts.join(' · ')];
+  return [short ? 'behind' : state, parts.join(' · ')];
 }
