@@ -63,7 +63,7 @@ func smaller(x, y *move) *move {
 }
 
 // ownerOf returns the moved passage that an alteration goes with. At the edge of one, a whole sentence stays behind if sentences
-// were moved, and a whole paragraph always does.
+// were moved, and so does a whole paragraph, unless what it stands under has moved.
 func (r *arranger) ownerOf(a *alteration) (owner *move) {
 	if !a.inserts() {
 		return r.owner[a.start]
@@ -86,7 +86,8 @@ func (m *move) takes(insertion *alteration) bool {
 	case m.start:
 		return !insertion.closes() || m.paragraphs && !insertion.addsParagraphs()
 	case m.end:
-		return !insertion.opens()
+		holder := insertion.holder()
+		return !insertion.opens() || m.paragraphs && m.start <= holder && holder < m.end
 	}
 	return m.start < insertion.start && insertion.start < m.end
 }

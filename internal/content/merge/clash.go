@@ -22,7 +22,13 @@ func inOrder(all []*alteration) {
 		}
 		return 2
 	}
-	slices.SortStableFunc(all, func(x, y *alteration) int { return cmp.Or(x.start-y.start, x.end-y.end, rank(x)-rank(y)) })
+	slices.SortStableFunc(all, func(x, y *alteration) int {
+		order := cmp.Or(x.start-y.start, x.end-y.end, rank(x)-rank(y))
+		if order == 0 && x.by != y.by && x.addsParagraphs() && !x.deletes() && !y.deletes() {
+			return byStructure(x, y)
+		}
+		return order
+	})
 }
 
 // voidRepeats voids each alteration that the other side has made too, or has made and added to.
@@ -70,12 +76,14 @@ func (a *alteration) drop() {
 // touch reports whether an alteration touches a later one of the other side, with no word between them. It does unless:
 //
 //  1. both only delete;
-//  2. one adds paragraphs between paragraphs that the other deletes; or
+//  2. one adds paragraphs between paragraphs that the other deletes, and still has what they stand under; or
 //  3. a sentence ends between them, and neither has run on over that place.
 func (m *merger) touch(x, y *alteration) bool {
 	switch {
 	case x.deletes() && y.deletes(): // 1
 		return false
+	case !x.inserts() && y.isOrphaned(x.by): // 2
+		return true
 	case y.start < x.end:
 		return !x.deletes() || !y.addsParagraphs() || !x.opensParagraph() // 2
 	case sharesSentence(x, y), m.shareNewParagraph(x, y):
@@ -207,6 +215,8 @@ func (m *merger) decide(group []*alteration) {
 		for _, token := range kept {
 			if m.spared[token] = a.takesOut(token); isName(token) || m.Strict && !m.Verbatim && m.spared[token] {
 				m.blanked[token], m.lost[winner] = true, true
+			} else {
+				m.Undoes = true
 			}
 		}
 	}

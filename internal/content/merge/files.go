@@ -16,7 +16,7 @@ import (
 // base. It reports false, with no text, unless all of these hold:
 //
 //  1. All three are text, in a format that can be edited piece by piece.
-//  2. In prose no edits clash, as [Prose] says. Elsewhere no line or paragraph was changed by both in different ways,
+//  2. In prose no edits clash or go astray, as [Prose] says. Elsewhere no line or paragraph was changed by both in different ways,
 //     and it is sure which of several like lines each change is to.
 //  3. Nothing that one side cut would come back through the other side's changes. That goes for single words too, as [Cuts] says.
 //  4. The result has one encoding and one kind of line end, and is well formed if its format has a grammar.
@@ -32,7 +32,7 @@ func Files(name string, base, a, b []byte) (text []byte, clean bool) {
 	}
 	if IsProse(name) {
 		merged, ok := Prose(name, base, a, b, Options{})
-		text, clean = merged.Text, ok && merged.Lost == [2]bool{}
+		text, clean = merged.Text, ok && merged.Lost == [2]bool{} && !merged.Astray
 	} else {
 		text, clean = otherThanProse(extension(name), base, a, b)
 	}

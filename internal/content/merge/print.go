@@ -14,11 +14,16 @@ type printer struct {
 	out      strings.Builder
 	// edited has, for each side, where it has changed the inside of a sentence.
 	edited [2][]int
+	// offsets has where each token of each side is in the result, or absent.
+	offsets [2][]int
 }
 
 // print fills in the result.
 func (m *merger) print(order []node) {
 	p := &printer{merger: m, versions: [3]*tokenized{m.texts[0], m.texts[1], m.base}}
+	for side, l := range m.texts {
+		p.offsets[side] = slices.Repeat([]int{absent}, len(l.tokens))
+	}
 	p.out.WriteString(m.dress.mark)
 	var last *node
 	var applied []*alteration
@@ -48,6 +53,15 @@ func (m *merger) print(order []node) {
 	}
 	m.Text = []byte(p.out.String())
 	m.Shared = p.shared()
+	p.markStructure()
+}
+
+// result returns the text so far, with line ends that can be read, and the same offsets.
+func (p *printer) result() string {
+	if p.dress.lineEnd == "\r" {
+		return strings.ReplaceAll(p.out.String(), "\r", "\n")
+	}
+	return p.out.String()
 }
 
 func (p *printer) space(text string) {
@@ -57,6 +71,11 @@ func (p *printer) space(text string) {
 func (p *printer) token(n node) {
 	at := Span{p.out.Len(), p.out.Len() + len(n.text)}
 	p.out.WriteString(n.text)
+	for side, offsets := range p.offsets {
+		if n.in[side] != absent {
+			offsets[n.in[side]] = at.Start
+		}
+	}
 	switch last := len(p.Typed) - 1; {
 	case n.spared:
 		p.Spared = append(p.Spared, at)
@@ -176,7 +195,7 @@ func (p *printer) shared() (spans []Span) {
 	if len(p.edited[0]) == 0 || len(p.edited[1]) == 0 {
 		return nil
 	}
-	l := tokenize(p.out.String())
+	l := tokenize(p.result())
 	sentences := l.sentences()
 	by := make([][2]bool, len(sentences)+1)
 	for side, offsets := range p.edited {

@@ -25,8 +25,11 @@ type Merged struct {
 	// Typed are the passages that only one side has, and Spared the words that a clash has kept though one side took them out.
 	Typed  []Typed
 	Spared []Span
-	// Shared are the sentences that both changed.
+	// Undoes is set if a clash has kept any word that one side deleted, even one that is too plain to be among those.
+	Undoes bool
+	// Shared are the sentences that both changed. If Astray is set, some are there for what they stand under or cite.
 	Shared []Span
+	Astray bool
 }
 
 // Typed is a passage that a side wrote. Its ID is the same in every merge of the same texts.
@@ -42,6 +45,7 @@ type Typed struct {
 //  3. Edits clash if they touch, as [merger.touch] says. So do all those to a stretch in which it is unsure whose a repeated line is.
 //     The sentences of that passage get one side's wording, and the other side is Lost.
 //  4. Spaces, line ends and the end of the file are merged apart from the words.
+//  5. Headings, lists, tables and notes are followed as structure.go says.
 //
 // It reports false if the texts are not prose, or the result would mix encodings or be ill formed.
 // But for the winner of a clash, the result does not depend on which side is a.

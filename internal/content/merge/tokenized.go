@@ -3,6 +3,7 @@ package merge
 import (
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 )
@@ -21,10 +22,12 @@ type tokenized struct {
 	at []int
 	// between says of each place, from before the first token to after the last, whether it is between sentences.
 	between []bool
+	// outline reads the text as Markdown, once.
+	outline func() outline
 }
 
 func tokenize(text string) *tokenized {
-	l, offset := &tokenized{text: text}, 0
+	l, offset := &tokenized{text: text, outline: sync.OnceValue(func() outline { return outlineOf(text) })}, 0
 	for _, part := range paragraphs(text) {
 		if isGap(part) {
 			offset += len(part)

@@ -134,7 +134,7 @@ func (j *joiner) mergeProse(joined, base, next *draft, how manner) (*proseOutcom
 	if joined.asked = asked; !asked.isEmpty() {
 		joined.setText(p.Text)
 	}
-	if joined.clearOf = next.Version; len(p.Spared) > 0 || !stands && len(p.back) > 0 {
+	if joined.clearOf = next.Version; p.Undoes || !stands && len(p.back) > 0 {
 		joined.clearOf = item.ID{}
 	}
 	return &proseOutcome{p.Lost, !stands && len(p.back) > 0, heldOut}, nil

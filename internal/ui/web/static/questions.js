@@ -19,7 +19,7 @@ function asks({ holds, words = [], held_out, mine, sentences = [] }) {
   if (held_out) return [`A passage${mine ? ' of yours' : ''} was held out of the story, and waits in a copy. It has words that a colleague took out, which not all readers have seen.`, ...quoted(words)];
   return [
     ...(holds ? ['This story is kept from new readers, since it has words that a colleague took out, or names that may stand for them. Take them out, or keep them.', ...quoted(words), ' '] : []),
-    ...(sentences.length ? ['Two people changed this separately, so check how it reads.', ...quoted(sentences)] : []),
+    ...(sentences.length ? ['Two people separately changed this, or what it stands under or cites, so check how it reads.', ...quoted(sentences)] : []),
   ];
 }
 
