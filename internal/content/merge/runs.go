@@ -70,7 +70,7 @@ func SettingsOf(of []string, texts ...string) Settings {
 			which := settings[m]
 			for i, token := range s {
 				plain := !strings.ContainsFunc(token, func(r rune) bool { return !unicode.IsLower(r) })
-				which[i] = which[i] || wanted.Has(token) && long == plain && !(plain && word{text: token}.isGrammar())
+				which[i] = which[i] || wanted.Has(token) && long == plain && (!plain || !word{text: token}.isGrammar())
 			}
 			if which != [4]bool{} {
 				settings[m] = which
