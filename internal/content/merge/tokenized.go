@@ -3,6 +3,7 @@ package merge
 import (
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 )
@@ -21,10 +22,12 @@ type tokenized struct {
 	at []int
 	// between says of each place, from before the first token to after the last, whether it is between sentences.
 	between []bool
+	// outline reads the text as Markdown, once.
+	outline func() outline
 }
 
 func tokenize(text string) *tokenized {
-	l, offset := &tokenized{text: text}, 0
+	l, offset := &tokenized{text: text, outline: sync.OnceValue(func() outline { return outlineOf(text) })}, 0
 	for _, part := range paragraphs(text) {
 		if isGap(part) {
 			offset += len(part)
@@ -152,6 +155,15 @@ func (l *tokenized) wordings(units []stretch) []string {
 		texts[i] = strings.TrimSpace(strings.Join(l.tokens[u.start:u.end], " "))
 	}
 	return texts
+}
+
+// wordAt returns a token without its neighbours. A single letter that begins a sentence, and has no stop, is no initial.
+func (l *tokenized) wordAt(i int) word {
+	w := word{text: strings.ToLower(l.tokens[i]), form: l.form(i)}
+	if w.form == opening && l.between[i] && utf8.RuneCountInString(w.text) == 1 && isWord(l.tokens[i+1]) {
+		w.form = noCapital
+	}
+	return w
 }
 
 // form says how the word at a token is written.
