@@ -106,6 +106,12 @@ func (c *Client) Get(ctx context.Context, doc Doc, version string) (*Content, er
 	return c.GetFrom(ctx, doc, version, 0)
 }
 
+// Download is [Client.Get] for a version that the user keeps as a file. If the document changes, a later
+// [Client.Put] that names no base and may bring back what was taken out fails with [CodeHeld].
+func (c *Client) Download(ctx context.Context, doc Doc, version string) (*Content, error) {
+	return c.content(ctx, request{method: http.MethodGet, path: "/v1/content", query: docParams(doc, "version", version, "download", flag(true))})
+}
+
 // GetFrom is [Client.Get] from some byte on. The content's Size is that of the rest.
 func (c *Client) GetFrom(ctx context.Context, doc Doc, version string, offset int64) (*Content, error) {
 	return c.content(ctx, request{method: http.MethodGet, path: "/v1/content", query: docParams(doc, "version", version), from: offset})

@@ -37,7 +37,7 @@ type WriteOptions struct {
 	Executable bool
 	// Size is that of the content, if it is known, so that too much is refused before it is sent. Less makes no version.
 	Size int64
-	// BringBack also imports the files that would be [LeftOut] as held.
+	// BringBack also imports the files that would be [LeftOut] as held, and puts a file that may undo a change since its download.
 	BringBack bool
 	// Consent answers an error of [CodeHeld].
 	Consent

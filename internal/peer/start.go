@@ -277,8 +277,8 @@ func (p *Peer) openStore() (err error) {
 			return p.settler().Foresee(p.life.Ctx, of, heads)
 		},
 		Undecided: func(file vault.Entry) bool { return p.settler().Undecided(p.life.Ctx, file) },
-		Duplicated: func(file []byte, parents, stories []vault.Entry) (*vault.NewAsk, []item.ID, error) {
-			return p.settler().Duplicated(p.life.Ctx, file, parents, stories)
+		Duplicated: func(file []byte, parents []vault.Entry, doubted vault.Doubted) (*vault.NewAsk, []item.ID, error) {
+			return p.settler().Duplicated(p.life.Ctx, file, parents, doubted)
 		},
 	})
 	p.settling = p.newSettleWatcher()

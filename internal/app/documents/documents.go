@@ -103,11 +103,18 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 		if strings.HasPrefix(entry.Path, opts.Prefix) && !s.Catalog.IsHeldBack(entry) {
 			doc := s.Finder.DescribeDocument(s.listed(entry), authorOf)
 			doc.OnlySetAside = entry.OnlySetAside()
-			doc.Undecided = opts.Undecided && s.Settler().Undecided(s.Life.Ctx, entry)
+			doc.Undecided = opts.Undecided && s.isUndecided(entry)
 			docs = append(docs, doc)
 		}
 	}
 	return docs, nil
+}
+
+// isUndecided reads the version of a listing, which leaves out its asks. In doubt it is.
+func (s *Service) isUndecided(listed vault.Entry) bool {
+	whole, err := s.Vault.Stat(listed.Scope, listed.Resource, listed.Version)
+	listed.Asks = whole.Asks
+	return err != nil || s.Settler().Undecided(s.Life.Ctx, listed)
 }
 
 // listUnlocked lists the live documents. One may have become locked since the wait for keys, and would then be missing or old.
@@ -172,6 +179,10 @@ func (s *Service) Stat(doc schema.Doc) (schema.Document, error) {
 
 // Get opens a version of a document, or the current one if version is empty.
 func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
+	return s.get(doc, version, false)
+}
+
+func (s *Service) get(doc schema.Doc, version string, kept bool) (*locate.Content, error) {
 	doc, version, err := s.Finder.Remade(doc, version)
 	if err != nil {
 		return nil, err
@@ -190,6 +201,11 @@ func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
 	current := r.Entry
 	if err := s.Handouts.Note(handouts.Origin{Doc: vault.Doc{Scope: r.Entry.Scope, Resource: r.Entry.Resource}, Version: r.Entry.Version}, r); err != nil {
 		return nil, err
+	}
+	if kept {
+		if err := s.Handouts.NoteKept(r.Entry); err != nil {
+			return nil, err
+		}
 	}
 	_, _ = r.Seek(0, io.SeekStart) // only a negative offset fails
 	return &locate.Content{

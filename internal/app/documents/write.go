@@ -55,12 +55,23 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		if err := audience.CheckSize(in, opts.Size); err != nil {
 			return vault.Entry{}, err
 		}
-		passed, err := s.Disclosure.Pass(ctx, in, doc, content, opts.Consent)
+		file := &upload{Service: s, content: content}
+		var doubts []schema.Warning
+		if opts.Base == "" && !opts.Confirmed && !opts.BringBack {
+			if doubts, err = file.doubts(ctx, in, &w); err != nil {
+				return vault.Entry{}, err
+			}
+		}
+		passed, err := s.Disclosure.Pass(ctx, in, doc, file.content, opts.Consent, doubts...)
 		if err != nil {
 			return vault.Entry{}, err
 		}
 		removed, w.Action, w.MayDuplicate = passed.Removed, action, true
-		return s.Vault.Put(ctx, in, w, passed.Content)
+		written, err := s.Vault.Put(ctx, in, w, passed.Content)
+		if err == nil && s.Handouts.AnyKept() {
+			s.notePut(written)
+		}
+		return written, err
 	})
 	out.Removed = removed
 	return out, err

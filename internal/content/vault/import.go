@@ -82,11 +82,15 @@ func (v *Vault) Import(ctx context.Context, in Scope, files iter.Seq2[File, erro
 func (v *Vault) importFile(ctx context.Context, in Scope, file File) (Entry, error) {
 	w := Write{Path: file.Path, Mode: file.Mode, Time: file.Time, Bulk: true}
 	return v.write(ctx, in, w, func(e *edit) (document.Written, error) {
-		content, err := file.Open()
+		opened, err := file.Open()
 		if err != nil {
 			return document.Written{}, err
 		}
-		defer content.Close()
+		defer opened.Close()
+		content, err := e.askIfDuplicate(opened)
+		if err != nil {
+			return document.Written{}, err
+		}
 		written, err := e.draft().Write(content)
 		if err != nil {
 			return written, err

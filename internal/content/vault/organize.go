@@ -89,6 +89,9 @@ func (v *Vault) Restore(ctx context.Context, in Scope, resource item.ResourceID,
 		e.others = slices.Concat(e.others, without(left, slices.Concat(e.parents, e.others)))
 		e.followAll()
 		e.needs, e.meta.Mode, e.meta.Deleted, e.meta.Action = []item.ID{id}, old.Mode, old.Deleted, document.Restored
+		if !e.s.public && e.s.hasHorizon() && !e.s.allMayOpen(id) && e.s.isUndecided(old) {
+			e.duplicated = append(e.duplicated, old)
+		}
 		return e.repeat(old)
 	})
 	if s, _ := v.scope(in); err == nil && s != nil && !entry.Deleted {

@@ -51,7 +51,7 @@ type pathIndex struct {
 	relisted []item.ResourceID
 	// replacements has the documents that were put in place of others.
 	replacements map[item.Reference]map[item.ResourceID]bool
-	// asked are the live documents that carry an ask about words.
+	// asked are the documents that carry an ask about words.
 	asked map[item.ResourceID]bool
 	bytes atomic.Int64
 }
@@ -298,7 +298,7 @@ func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
 		grown -= slotOverhead + int64(len(old.path))
 	}
 	if fresh != nil {
-		if x.slots[resource] = fresh; fresh.live && fresh.asks {
+		if x.slots[resource] = fresh; fresh.asks {
 			x.asked[resource] = true
 		}
 		x.noteReplacement(fresh)

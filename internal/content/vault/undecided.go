@@ -57,11 +57,17 @@ func (s *scope) awaitsDecision(shown view, given func(item.ID) bool) bool {
 	theirs, _ := s.pastOf(shown.doc.Resource, rivals)
 	ours, _ := s.pastOf(shown.doc.Resource, []item.ID{shown.item.ID})
 	for id, is := range ours {
-		if _, err := s.anyItem(id); is && err == nil && !theirs[id] && given(id) {
+		if _, err := s.anyItem(id); is && err == nil && !theirs[id] && given(id) && !s.isDeletion(id) {
 			return false
 		}
 	}
 	return s.isUndecided(shown.version)
+}
+
+// isDeletion reports whether a version is known to have no text.
+func (s *scope) isDeletion(id item.ID) bool {
+	ver, err := s.version(item.ResourceID{}, id)
+	return err == nil && ver.Deleted
 }
 
 // goesOnUndecided reports whether an edit builds on an undecided file. Without a clash it reads nothing.

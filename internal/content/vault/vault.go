@@ -70,9 +70,9 @@ type Config struct {
 	RemarkWords func(data []byte) string
 	// Undecided, if set, reports whether a file may have what one of its [Vault.Rivals] took out.
 	Undecided func(Entry) bool
-	// Duplicated, if set, returns what a file asks for having passages that some stories are asked about, and the merges that asked.
-	// over is the version that it is written on, or else zero.
-	Duplicated func(file []byte, parents, stories []Entry) (*NewAsk, []item.ID, error)
+	// Duplicated, if set, returns what a file asks for having passages that are doubted elsewhere, and the versions that those doubts began with.
+	// parents are the versions that it is written on.
+	Duplicated func(file []byte, parents []Entry, doubted Doubted) (*NewAsk, []item.ID, error)
 	// Harm, if set, compares a head with another. It is called with locks held, so it may read versions only by their IDs.
 	Harm func(of Doc, head, other item.ID) (Harm, error)
 	// Foresee, if set, returns the text that a join of some heads will have, and those that will lose. It is nil if a head stays whole.

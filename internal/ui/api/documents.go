@@ -64,8 +64,8 @@ func documentRoutes() []route {
 			}),
 		{
 			method: http.MethodGet, path: "/v1/content", summary: "The bytes of a version; supports Range",
-			params: with(docParams, versionParam), out: body{contentType: client.ContentBinary},
-			handle: serveContent,
+			params: with(docParams, versionParam, param{"download", "true: the user keeps it as a file, so a later write with no base is checked against it.", false}),
+			out: body{contentType: client.ContentBinary}, handle: serveContent,
 		},
 	}
 }
@@ -86,7 +86,14 @@ func serveContent(c *call) error {
 			return err
 		}
 	}
-	content, err := c.peer.Documents.Get(c.doc(), c.query.Get("version"))
+	var err error
+	get := c.peer.Documents.Get
+	if download := c.flag(&err, "download"); err != nil {
+		return err
+	} else if download {
+		get = c.peer.Documents.Download
+	}
+	content, err := get(c.doc(), c.query.Get("version"))
 	if err != nil {
 		return err
 	}

@@ -44,11 +44,11 @@ var consentParams = []param{
 func writeRoutes() []route {
 	version := param{"version", "A version's ID, or a unique start of it.", true}
 	base := param{"base", "If another version than this is current, the answer is a conflict.", false}
-	bringBack := param{"bring_back", "true: also import the files that would be left out as held.", false}
+	bringBack := param{"bring_back", "true: also write a file that may bring back what was taken out.", false}
 	changeParams := with(with(docParams, waitParams...), base)
 	writeParams, guardedParams := with(writeParams, consentParams...), with(changeParams, consentParams...)
 	return []route{
-		waiting(http.MethodPut, "/v1/content", "Write a version", writeParams, body{contentType: client.ContentBinary},
+		waiting(http.MethodPut, "/v1/content", "Write a version", with(writeParams, bringBack), body{contentType: client.ContentBinary},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				var content io.Reader = c.r.Body
 				opts.Size = max(opts.Size, c.r.ContentLength)

@@ -49,7 +49,11 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	content, err := c.Get(ctx, g.Doc.Doc, version)
+	get := c.Download
+	if toStdout && !isFile(e.Stdout) {
+		get = c.Get
+	}
+	content, err := get(ctx, g.Doc.Doc, version)
 	if isUnknown(err) && !toStdout && version == "" {
 		if folderErr := g.exportFolder(ctx, e, c); client.CodeOf(folderErr) != client.CodeNotFound {
 			return folderErr
@@ -75,6 +79,16 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	return e.result(exported{Documents: 1, Size: content.Size, Freshness: e.stale.Load()}, func() {})
+}
+
+// isFile reports whether an output has been redirected to a file.
+func isFile(out io.Writer) bool {
+	file, is := out.(fs.File)
+	if !is {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 // cutShort words the failure of a download that had begun.
@@ -240,7 +254,7 @@ func readableGroups(ctx context.Context, c *client.Client, top client.Scope) (gr
 }
 
 func export(ctx context.Context, c *client.Client, doc client.Document, root *os.Root, name string, bar *progress) error {
-	content, err := c.Get(ctx, client.Doc{Scope: doc.Scope, Resource: doc.Resource}, doc.Version)
+	content, err := c.Download(ctx, client.Doc{Scope: doc.Scope, Resource: doc.Resource}, doc.Version)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ type putCmd struct {
 	Doc       placeArg `arg:"" complete:"doc" help:"SCOPE:PATH. If PATH is empty or ends in /, a file keeps its name."`
 	Base      string   `xor:"base" placeholder:"VERSION" help:"Fail if the document has changed since this version."`
 	New       bool     `xor:"base" help:"Fail if this device has a document at the path. It does not wait for a catch-up."`
-	BringBack bool     `help:"For a folder: do not ask about files that may bring back what was removed, or undo later work."`
+	BringBack bool     `help:"Do not ask about files that may bring back what was removed, or undo later work."`
 	consentFlags
 	waitFlags
 
@@ -59,7 +59,7 @@ type putCmd struct {
 
 func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	opts := p.options()
-	opts.Base, opts.Create = p.Base, p.New
+	opts.Base, opts.Create, opts.BringBack = p.Base, p.New, p.BringBack
 	opts.Size = e.sizeOf(p.File)
 	if err := client.CheckDocumentSize(opts.Size); err != nil {
 		return err

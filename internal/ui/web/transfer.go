@@ -50,7 +50,7 @@ type offer struct {
 // offerVersion issues the ticket for a version of a document.
 func (s *Server) offerVersion(ctx context.Context, req versionRequest) (ticket, error) {
 	return s.offer(ctx, offer{path.Base(req.Path), func(ctx context.Context) (*client.Content, error) {
-		return s.peer.Get(ctx, client.Doc{Scope: req.Scope, Resource: req.Resource}, req.Version)
+		return s.peer.Download(ctx, client.Doc{Scope: req.Scope, Resource: req.Resource}, req.Version)
 	}})
 }
 

@@ -103,7 +103,7 @@ func salt() []byte {
 func (s *Server) writeArchive(ctx context.Context, w io.Writer, top string, files []foldersync.Export) error {
 	archive, extra := zip.NewWriter(w), salt()
 	for _, file := range files {
-		content, err := s.peer.Get(ctx, client.Doc{Scope: file.Scope, Resource: file.Resource}, file.Version)
+		content, err := s.peer.Download(ctx, client.Doc{Scope: file.Scope, Resource: file.Resource}, file.Version)
 		if err != nil {
 			return err
 		}

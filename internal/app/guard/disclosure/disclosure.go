@@ -125,13 +125,13 @@ func (c *Checker) describeReaders(ctx context.Context, scope vault.Scope, over a
 }
 
 // Pass takes new content through the guard. The right to write comes first, so that nobody confirms in vain.
-func (c *Checker) Pass(ctx context.Context, in vault.Scope, doc schema.Doc, content io.Reader, consent schema.Consent) (audience.Passed, error) {
+func (c *Checker) Pass(ctx context.Context, in vault.Scope, doc schema.Doc, content io.Reader, consent schema.Consent, doubts ...schema.Warning) (audience.Passed, error) {
 	if c.Guard().Examines(in) {
 		if err := c.Names.Require(in, authority.Write); err != nil {
 			return audience.Passed{}, err
 		}
 	}
-	return c.Guard().Pass(ctx, audience.Passage{To: in, Over: targetOf(doc), Name: doc.String(), Consent: consent}, content)
+	return c.Guard().Pass(ctx, audience.Passage{To: in, Over: targetOf(doc), Name: doc.String(), Doubts: doubts, Consent: consent}, content)
 }
 
 // PassChunks takes a commit through the guard. Chunks cannot be cleaned.

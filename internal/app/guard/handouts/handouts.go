@@ -45,7 +45,11 @@ func (r *Record) Note(from Origin, content io.Reader) error {
 	if err != nil || len(start) < MinSize {
 		return nil //nolint:nilerr // What cannot be read is not handed out either.
 	}
-	err = r.Add(Handout{from, HeadOf(start)})
+	return r.note(Handout{from, HeadOf(start)})
+}
+
+func (r *Record) note(list ...Handout) error {
+	err := r.Add(list...)
 	if r.failed(err); err == nil {
 		return nil
 	}

@@ -39,6 +39,8 @@ type Record struct {
 	// unerased have been forgotten, and may still be on the disk.
 	unerased []store.Ref
 	closed   bool
+	// anyKept is set once it has had a version that the user keeps as a file.
+	anyKept bool
 }
 
 // key is what memory has of a handout: hashes of its head, its resource and its whole origin.
@@ -131,6 +133,7 @@ func (r *Record) AcceptLoss() error {
 }
 
 func (r *Record) keyOf(out Handout, ref store.Ref) key {
+	r.anyKept = r.anyKept || out.isOfDocument()
 	place, known := r.places[out.Scope]
 	if !known {
 		place = uint32(len(r.scopes))
@@ -264,7 +267,7 @@ func (r *Record) Forget(fateOf func(vault.Scope) Fate, erased func(Origin) bool)
 			r.mu.Lock()
 			out, err := r.read(k)
 			r.mu.Unlock()
-			if failed = cmp.Or(failed, err); err == nil && out != (Handout{}) && !out.Unsent && (gone[k.scope] || erased(out.Origin)) {
+			if failed = cmp.Or(failed, err); err == nil && out != (Handout{}) && !out.Unsent && (gone[k.scope] || !out.isOfDocument() && erased(out.Origin)) {
 				doomed = append(doomed, k)
 			}
 			return true

@@ -1,7 +1,9 @@
 package resolve
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -13,37 +15,40 @@ import (
 )
 
 // Duplicated is [vault.Config.Duplicated]. A save asks about a word that it brings to its document, if it has that in a run of three words
-// as a story does which is asked about it, or as the merge that asked did. If the words of a question are unknown, it asks if it brings most runs of the story.
-func (s Settler) Duplicated(ctx context.Context, file []byte, parents, stories []vault.Entry) (_ *vault.NewAsk, merges []item.ID, _ error) {
-	j, d := s.joiner(ctx, stories[0].Scope, item.ResourceID{}), &draft{}
+// as a doubted text does, or as the merge that asked did. If the words of a doubt are unknown, it asks if it brings most runs of that text, or has its bytes.
+func (s Settler) Duplicated(ctx context.Context, file []byte, parents []vault.Entry, doubted vault.Doubted) (_ *vault.NewAsk, merges []item.ID, _ error) {
+	all := s.guardedAmong(ctx, doubted)
+	if len(all) == 0 || ctx.Err() != nil {
+		return nil, nil, ctx.Err()
+	}
+	j, d := s.joiner(ctx, doubted.Scope, item.ResourceID{}), &draft{}
 	d.setText(file)
-	text, known, err := j.wording(d)
-	if !known {
-		return nil, nil, err
+	var text string
+	var before []string
+	if slices.ContainsFunc(all, func(g guarded) bool { return len(g.settings)+len(g.whole) > 0 }) {
+		var err error
+		if text, _, err = j.wording(d); err != nil {
+			return nil, nil, err
+		}
 	}
-	before := make([]string, len(parents))
-	for i, parent := range parents {
-		before[i], _, _ = j.wording(&draft{Entry: parent}) // If that cannot be read, all its words count as new.
+	for i := 0; i < len(parents) && text != ""; i++ {
+		had, _, _ := j.wording(&draft{Entry: parents[i]}) // If that cannot be read, all its words count as new.
+		before = append(before, had)
 	}
-	gain := merge.GainOf(text, before...)
+	gain, sum := merge.GainOf(text, before...), sha256.Sum256(file)
 	runs, old := merge.Runs(nil), merge.Runs(nil)
 	var words []string
 	unknown := false
-	for _, story := range stories {
-		guarded, err := s.guardedIn(ctx, story)
-		if ctx.Err() != nil {
-			return nil, nil, ctx.Err()
-		} else if err != nil { // This device cannot have handed it out, and it must not stop every save.
-			continue
+	for _, g := range all {
+		if g.whole != nil && runs == nil {
+			runs, old = merge.RunsOf(text), merge.RunsOf(before...)
 		}
-		for _, g := range guarded {
-			if g.whole != nil && runs == nil {
-				runs, old = merge.RunsOf(text), merge.RunsOf(before...)
-			}
-			brought, whole := gain.Brings(g.settings), 2*g.whole.Shared(runs) > len(g.whole) && 2*g.whole.Shared(old) <= len(g.whole)
-			if whole || len(brought) > 0 {
-				words, merges, unknown = append(words, brought...), append(merges, g.merge), unknown || whole
-			}
+		brought, whole := gain.Brings(g.settings), 2*g.whole.Shared(runs) > len(g.whole) && 2*g.whole.Shared(old) <= len(g.whole)
+		if len(brought) == 0 && len(before) == 0 && bytes.Equal(g.start, sum[:]) {
+			whole = true
+		}
+		if whole || len(brought) > 0 {
+			words, merges, unknown = append(words, brought...), append(merges, g.merge), unknown || whole
 		}
 	}
 	slices.Sort(words)
@@ -56,11 +61,30 @@ func (s Settler) Duplicated(ctx context.Context, file []byte, parents, stories [
 	return ask, merges, nil
 }
 
-// guarded is what a question keeps from new readers: its words in their settings or, if they are unknown, the whole story.
+// guardedAmong leaves out what cannot be read. This device cannot have handed that out, and it must not stop every save.
+func (s Settler) guardedAmong(ctx context.Context, doubted vault.Doubted) (all []guarded) {
+	for _, story := range doubted.Stories {
+		if more, err := s.guardedIn(ctx, story); err == nil {
+			all = append(all, more...)
+		}
+	}
+	for _, clash := range doubted.Clashes {
+		if more, err := s.guardedInClash(ctx, clash); err == nil {
+			all = append(all, more...)
+		}
+	}
+	return all
+}
+
+// guarded is what a doubt keeps from new readers: its words in their settings or, if they are unknown, the whole story.
 type guarded struct {
+	// merge is the version that asked, or the side of a clash.
 	merge    item.ID
 	settings merge.Settings
 	whole    merge.Runs
+	// words and start, which is the SHA-256 of its [vault.ComparedStart], are set for the side of a clash.
+	words []string
+	start []byte
 }
 
 // guardedByVersion spares reading every asked story again for each key that is typed in another.
@@ -72,7 +96,13 @@ func (s Settler) guardedIn(ctx context.Context, story vault.Entry) (all []guarde
 		return all, nil
 	}
 	j := s.joiner(ctx, story.Scope, story.Resource)
-	told, _, err := j.wording(&draft{Entry: story})
+	last, err := j.lastText(story.Version)
+	if isLost(err) {
+		last = &draft{Entry: story}
+	} else if err != nil {
+		return nil, err
+	}
+	told, _, err := j.wording(last)
 	if err != nil {
 		return nil, err
 	}

@@ -70,10 +70,12 @@ func (s Settler) awaitsRepeat(ctx context.Context, file vault.Entry) bool {
 	return err != nil || cuts.In(words) > 0
 }
 
-// Doubts returns a warning for a file that is [Settler.Undecided], which is to be shown before it reaches new readers.
+// Doubts returns a warning for a file that is [Settler.Undecided] or the side that lost, which is to be shown before it reaches new readers.
 func (s Settler) Doubts(ctx context.Context, file vault.Entry) []schema.Warning {
 	if words, held := s.heldWords(ctx, file); held {
 		return []schema.Warning{{Kind: schema.WarnHidden, Field: "a merge", Value: "it has words that a colleague took out, or names that may stand for them, and no writer has said that they may stay" + listed(words)}}
+	} else if words, has := s.undoneByCopy(ctx, file); has {
+		return []schema.Warning{{Kind: schema.WarnHidden, Field: "a conflict copy", Value: "it may have what a colleague took out of the document" + listed(words)}}
 	} else if !s.mayUndoRival(ctx, file) {
 		return nil
 	}

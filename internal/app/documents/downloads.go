@@ -1,0 +1,188 @@
+package documents
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/merging/revival"
+	"harborline/internal/content/merge"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// A put that names no base builds on the current version, though its file may have been made from an earlier download.
+// So if a document has changed since the user kept it as a file, a put of it is asked what an import is: would it bring something back?
+
+// Download is [Service.Get] for a version that the user keeps as a file.
+func (s *Service) Download(doc schema.Doc, version string) (*locate.Content, error) {
+	return s.get(doc, version, true)
+}
+
+// upload is the content of a put, on its way past the downloads that it may have been made from.
+type upload struct {
+	*Service
+	content io.Reader
+	// head is the start of content, once that has been needed. file describes it.
+	head []byte
+	file *revival.File
+}
+
+// doubts returns what the user must be asked before the write. It has that fail if the text which was compared is replaced meanwhile.
+func (u *upload) doubts(ctx context.Context, in vault.Scope, w *vault.Write) ([]schema.Warning, error) {
+	if !u.Handouts.AnyKept() {
+		return nil, nil
+	}
+	origins, err := u.Handouts.KeptAs(w.Path)
+	if err != nil {
+		return nil, err
+	}
+	var target vault.Doc
+	if now, err := u.Finder.Current(in, *w); err == nil {
+		target = vault.Doc{Scope: in, Resource: now.Resource}
+		origins[target] = true
+	} else if vault.Unknown(err) {
+		return nil, err
+	}
+	for origin := range origins {
+		kept, err := u.Handouts.Kept(origin.Resource)
+		if err != nil {
+			return nil, err
+		} else if len(kept) == 0 {
+			continue
+		}
+		trail := u.Vault.Trail(origin)
+		replaces := trail.Last() == target
+		if replaces && w.Check == nil {
+			w.Check = u.unchanged(trail.Current)
+		}
+		if q, err := u.ask(ctx, trail, kept, replaces); err != nil {
+			return nil, err
+		} else if q != nil {
+			return []schema.Warning{{Kind: schema.WarnHidden, Field: "the document has changed since you downloaded it", Value: q.String()}}, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// unchanged returns a [vault.Write.Check] that fails once a version is no longer current.
+func (s *Service) unchanged(version vault.Entry) func() error {
+	return func() error {
+		now, err := s.Vault.Stat(version.Scope, version.Resource, item.ID{})
+		if err == nil && now.Version != version.Version && now.Author != s.Device.ID() {
+			return s.Conflict(now, "has changed during the upload")
+		}
+		return err
+	}
+}
+
+// ask compares the file with a document wherever that has been. Unless the file replaces it, only the versions that it is like count.
+func (u *upload) ask(ctx context.Context, trail vault.Trail, kept map[item.ID]bool, replaces bool) (*revival.Question, error) {
+	latest, err := u.Handouts.Kept(trail.Last().Resource)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(latest, kept)
+	cut, keptEarlier := u.beforeOwnFiles(trail.Current, latest)
+	if !keptEarlier {
+		return nil, nil
+	} else if err := u.read(); err != nil {
+		return nil, err
+	}
+	stale := replaces && !latest[trail.Current.Version]
+	for _, doc := range trail.Docs {
+		last, err := u.lastText(doc)
+		if vault.Unknown(err) && replaces {
+			return &revival.Question{Reason: revival.Unreadable}, nil
+		} else if err != nil {
+			continue
+		}
+		scope := revival.Scope{In: doc.Scope, Vault: u.Vault, Node: u.Node, Memory: &u.histories}
+		edit, ask := revival.Edit{Resource: doc.Resource, Over: last.Version, Cut: last.Version, Unseen: stale}, scope.AskIfLike
+		if replaces {
+			ask = scope.Ask
+		}
+		if last.Version == trail.Current.Version {
+			edit.Cut = cut
+		}
+		if q := ask(ctx, u.file, edit); q != nil {
+			return q, nil
+		} else if !replaces || scope.Erasures(doc.Resource) == 0 || u.holdsAll(trail.Docs[0], kept) {
+			continue
+		}
+		if fills, err := u.fillsBlank(last); err != nil {
+			return nil, err
+		} else if stale || fills {
+			if q := scope.AskErased(ctx, u.file, edit); q != nil {
+				return q, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// beforeOwnFiles returns the version that this device's latest puts began from, and whether any earlier one was kept.
+// What the user has taken out of their own file, they may put back.
+func (s *Service) beforeOwnFiles(now vault.Entry, kept map[item.ID]bool) (_ item.ID, keptEarlier bool) {
+	left := maps.Clone(kept)
+	for delete(left, now.Version); kept[now.Version] && now.Author == s.Device.ID() && len(now.Edits) == 0 && len(now.Parents) == 1; delete(left, now.Version) {
+		parent, err := s.Vault.Stat(now.Scope, now.Resource, now.Parents[0])
+		if err != nil || parent.Deleted {
+			break
+		}
+		now = parent
+	}
+	return now.Version, len(left) > 0
+}
+
+// holdsAll reports whether none of some versions has gone.
+func (s *Service) holdsAll(doc vault.Doc, versions map[item.ID]bool) bool {
+	return s.Node.Reader.Holds(doc.Scope.Space, slices.Collect(maps.Keys(versions))...)
+}
+
+// lastText returns a document's current version, or the one that it ended with.
+func (s *Service) lastText(doc vault.Doc) (vault.Entry, error) {
+	last, err := s.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
+	if err == nil && last.Deleted && len(last.Parents) > 0 {
+		return s.Vault.Stat(doc.Scope, doc.Resource, last.Parents[0])
+	}
+	return last, err
+}
+
+// fillsBlank reports whether the file has fewer of a redaction's blanks than a version.
+func (u *upload) fillsBlank(version vault.Entry) (bool, error) {
+	content, err := u.Vault.Open(version.Scope, version.Resource, version.Version)
+	if err != nil {
+		return false, err
+	}
+	text, err := io.ReadAll(io.LimitReader(content, revival.MaxCompared))
+	return bytes.Count(u.head, []byte(merge.Blank)) < bytes.Count(text, []byte(merge.Blank)), err
+}
+
+// read describes the content, and leaves it to be read again. Of a file that is too large to compare it learns only that.
+func (u *upload) read() (err error) {
+	if u.file != nil {
+		return nil
+	} else if u.head, err = io.ReadAll(io.LimitReader(u.content, revival.MaxCompared+1)); err != nil {
+		return err
+	}
+	u.content = io.MultiReader(bytes.NewReader(u.head), u.content)
+	u.file = &revival.File{Size: int64(len(u.head)), Is: hashesTo(xxhash.Sum64(u.head)), Content: func() []byte { return u.head }}
+	return nil
+}
+
+// notePut records a version as kept if an earlier one was, since the user has its file.
+func (s *Service) notePut(version vault.Entry) {
+	kept, err := s.Handouts.Kept(version.Resource)
+	if len(kept) > 0 {
+		err = errors.Join(err, s.Handouts.NoteKept(version))
+	}
+	s.Life.LogFailure("noting a file that was put", err) // The next put may then be asked about.
+}

@@ -1,0 +1,21 @@
+# A put of an old download undid a redaction
+
+**Found by** a tester (a model) who followed the manual's first example (R1).
+
+**How it showed.** Ana runs `get -o`, the editor takes a name out and shares the story, and Ana puts her edited file. The name was current again, and the guest read it. `put DIR` refused the same file.
+
+**Cause.** A put with no base builds on the current version. Nothing remembered which version the file came from: the record of handouts knows a file by its first bytes, which an edit changes.
+
+**Fix.** `get -o`, `get > FILE`, exports and the web app's downloads record the version as *kept*, under its document and its file name (`handouts/kept.go`). If the document has changed since, a put is asked the question of `revival`, as an import is, and the audience guard holds it (`documents/downloads.go`). That follows the document through renames, moves and deletion, and covers a file of the same name that is put elsewhere. After an erasure there is nothing to compare, so it asks if the device has no download of the current text, or the file fills a `[...]`.
+
+**Other options.**
+
+- Building on the downloaded version and merging, as the issue proposed. The base would be a guess once there are two downloads, and a guess must not rewrite a text.
+- Asking about every put that brings words back. A program that sets a field back and forth would stop working.
+- Counting every read as a download. The editor and any script read the current text all the time, so the latest read says nothing of the file.
+
+**Not covered.** A file that was downloaded on another device or through a pipe, or is put as a new document under another file name.
+
+**Test.** `TestAPutOfAnOldDownloadIsAskedAbout`: five events, each for prose, a table and a Word file.
+
+**Cost.** One more synced write for a download. On a device that has downloaded anything, a put costs one lookup more, and for a downloaded document one more synced write. The API has a new parameter, `download`.
