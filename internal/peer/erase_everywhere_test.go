@@ -134,20 +134,38 @@ func TestAnErasedWordIsNowhereThatAnyFeatureTookIt(t *testing.T) {
 }
 
 func TestAnAdminsDeviceErasesWhatAWritersErasuresLeaveInThePublicScope(t *testing.T) {
+	testnet.RunVirtual(t, "she has the update", func(t *testing.T) { testAWritersErasuresOfAPublicStory(t, false) })
+	testnet.RunVirtual(t, "she has missed it", func(t *testing.T) { testAWritersErasuresOfAPublicStory(t, true) })
+}
+
+func testAWritersErasuresOfAPublicStory(t *testing.T, apart bool) {
 	const story = "paper:tip-from-petrov.md"
-	n, ctx := newPaper(t), t.Context()
-	var written []client.Written
-	var public client.Published
-	for _, text := range []string{"From Petrov.", "From a clerk."} {
-		written = append(written, n.reporter.Write(story, text, client.Replicated))
-		n.editor.AwaitText(story, text)
-		public = n.publish(story)
+	n, ctx := paperIn(t), t.Context()
+	named := n.reporter.Write(story, "From Petrov.", client.Replicated)
+	n.editor.AwaitText(story, "From Petrov.")
+	public := n.publish(story)
+	awaitPublic := func() {
+		until(t, "the reporter to have the public copy", func() bool {
+			now, err := n.reporter.PublicCopy(ctx, testnet.Doc(story))
+			return err == nil && now.Version == public.Version
+		})
 	}
-	until(t, "the reporter to have the update", func() bool { // Until then she would take the erased text for the public one, and recall it.
-		now, err := n.reporter.PublicCopy(ctx, testnet.Doc(story))
-		return err == nil && now.Version == public.Version
-	})
-	must(n.reporter.Erase(ctx, eraseOf(story, written[0].Version)))(t)
+	awaitPublic()
+	n.reporter.Write(story, "From a clerk.", client.Replicated)
+	n.editor.AwaitText(story, "From a clerk.")
+	if apart {
+		n.reporter.Stop()
+		public = n.publish(story)
+		whileOffline(n.reporter, func() {
+			wantCode(t, errorOf(n.reporter.Erase(ctx, eraseOf(story, named.Version))), client.CodeTimeout)
+		})
+		n.reporter.Start()
+		time.Sleep(time.Minute)
+	} else {
+		public = n.publish(story)
+		awaitPublic()
+		must(n.reporter.Erase(ctx, eraseOf(story, named.Version)))(t)
+	}
 	until(t, "the first public version to go", func() bool {
 		log, err := n.intern.Log(ctx, client.Doc{Scope: public.Scope, Resource: public.Resource})
 		return err == nil && len(log) == 1 && log[0].Version == public.Version

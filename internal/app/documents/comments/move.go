@@ -21,7 +21,7 @@ func (s *Service) FollowMove(ctx context.Context, from vault.Doc, there vault.En
 	if err := cmp.Or(errOld, errMade); err != nil {
 		return err
 	}
-	m := &move{texts: s.texts(ctx), to: to, version: there.Version, remade: map[item.ID]item.ID{}}
+	m := &move{texts: s.texts(ctx), eraser: &s.Node.Eraser, to: to, version: there.Version, remade: map[item.ID]item.ID{}}
 	for _, r := range slices.Concat(made.everything...) {
 		if r.Author == s.Catalog.Device.ID() && r.Was != (item.ID{}) {
 			m.remade[r.Was] = r.ID
@@ -53,6 +53,7 @@ func (s *Service) FollowMove(ctx context.Context, from vault.Doc, there vault.En
 // move takes remarks to a version of a document at another place.
 type move struct {
 	*texts
+	eraser  *replicate.Eraser
 	to      locate.Document
 	version item.ID
 	// remade has the remark there that stands for each.
@@ -63,6 +64,9 @@ type move struct {
 func (m *move) remake(t thread, r remark, first bool) (err error) {
 	if _, done := m.remade[r.ID]; done {
 		return nil
+	} else if erased, err := m.erasedStandIn(r); erased != (item.ID{}) || err != nil {
+		m.remade[r.ID] = erased
+		return err
 	}
 	e := r.entry
 	e.Was, e.Thread, e.Pin, e.Settled = r.ID, m.standIn(e.Thread), nil, nil
@@ -80,8 +84,27 @@ func (m *move) remake(t thread, r remark, first bool) (err error) {
 	if err := cmp.Or(vault.Overlooked(m.ctx), m.ctx.Err()); err != nil {
 		return err
 	}
-	m.remade[r.ID], err = m.vault.Remark(m.to.Scope, m.to.Resource, codec.Marshal(e))
+	made, err := m.vault.Remark(m.to.Scope, m.to.Resource, codec.Marshal(e))
+	if m.remade[r.ID] = made; err == nil {
+		_, _ = m.vault.SetNote(m.to.Scope, remadeTopic+r.ID.String(), made[:]) // A commenter may have no room for it, and the remark must leave all the same.
+	}
 	return err
+}
+
+// remadeTopic, with the ID of a remark, names the one that stands for it. Unlike that one, it outlasts an erasure.
+const remadeTopic = "remade-remark/"
+
+// erasedStandIn returns zero unless a remark has been made again and then erased. A device that is put back from a backup has it unsent once more.
+func (m *move) erasedStandIn(r remark) (item.ID, error) {
+	notes, err := m.vault.Notes(m.to.Scope, remadeTopic+r.ID.String())
+	for _, n := range notes {
+		if n.Author != r.Author || len(n.Value) != len(item.ID{}) {
+			continue
+		} else if fate, _ := m.eraser.Fate(m.to.Scope.Space, m.to.Scope.ID, vault.MarginOf(m.to.Scope, m.to.Resource), item.ID(n.Value)); fate == replicate.Erased {
+			return item.ID(n.Value), nil
+		}
+	}
+	return item.ID{}, err
 }
 
 func (m *move) standIn(id item.ID) item.ID { return cmp.Or(m.remade[id], id) }

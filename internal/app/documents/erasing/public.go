@@ -105,6 +105,8 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 	switch {
 	case j.dryRun || len(doomed) == 0 && !unnames || !withdraws && !mayErase:
 		return nil
+	case !mayErase && !whole && public.Scope != at.Scope:
+		return j.Publishing.Publications().RecallVersion(at.Doc(), public)
 	case !mayErase:
 		return j.Publishing.Publications().Recall(at.Doc())
 	}

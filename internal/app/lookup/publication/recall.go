@@ -22,6 +22,27 @@ func (r Register) Recall(doc Doc) error {
 	return err
 }
 
+// RecallVersion is a recall of one public version and those before it. It spares an update that the writer has not heard of.
+func (r Register) RecallVersion(original Doc, public vault.Entry) error {
+	_, err := r.Vault.SetNote(original.Scope, versionTopic(original, public), binary.BigEndian.AppendUint64(nil, uint64(public.Serial)))
+	return err
+}
+
+func versionTopic(original Doc, public vault.Entry) string {
+	return recallTopic + original.Resource.String() + "/" + public.Resource.String()[:16]
+}
+
+// versionRecalled reports whether a copy's current version has been recalled, anywhere on its original's trail.
+func (r Register) versionRecalled(c Copy, trail vault.Trail) bool {
+	return !c.Remote() && slices.ContainsFunc(trail.Docs, func(doc Doc) bool {
+		notes, err := r.Vault.Notes(doc.Scope, versionTopic(doc, c.Public))
+		return err == nil && slices.ContainsFunc(notes, func(note vault.Note) bool { // The vault has noted the failure, so the verdict is not acted on.
+			return len(note.Value) == 8 && binary.BigEndian.Uint64(note.Value) >= uint64(c.Public.Serial) &&
+				r.Vault.NotedWith(doc.Scope, note, authority.Write) && r.level(note.Author, doc.Scope) >= authority.Write
+		})
+	})
+}
+
 // Recalled reports whether a link's original has been recalled since the link was made.
 func (r Register) Recalled(link Link) bool {
 	inForce, _ := r.recalls(link.Original)

@@ -41,11 +41,12 @@ func (j *joiner) wording(d *draft) (words string, known bool, err error) {
 	}
 	if !d.merged {
 		j.wordings.Add(d.Version, texts[0].Words)
+		partlyRead.Add(d.Version, isPart(texts[0]))
 	}
 	return texts[0].Words, true, nil
 }
 
-// bringsBack counts the words of a draft that cutter has taken out since base. It reports false if there are none to compare.
+// bringsBack counts the words of a draft that cutter has taken out since base. It reports false unless all could be compared.
 func (j *joiner) bringsBack(d, base, cutter *draft) (words int, known bool, err error) {
 	var texts [3]string
 	for i, of := range []*draft{base, cutter, d} {
@@ -53,8 +54,12 @@ func (j *joiner) bringsBack(d, base, cutter *draft) (words int, known bool, err 
 			return 0, false, err
 		}
 	}
+	partly, err := j.anyReadInPart(base, cutter, d)
+	if err != nil {
+		return 0, false, err
+	}
 	cuts, err := j.cuts(cutter, base, d)
-	return max(cuts.In(texts[2]), wordindex.Count(texts[2]).BringsBack(wordindex.Count(texts[0]), wordindex.Count(texts[1]))), true, err
+	return max(cuts.In(texts[2]), wordindex.Count(texts[2]).BringsBack(wordindex.Count(texts[0]), wordindex.Count(texts[1]))), !partly, err
 }
 
 // anyUndoes reports whether one of some versions has words that a concurrent one took out.

@@ -71,6 +71,7 @@ func (j *joiner) carryCutsIfWaiting(edit vault.Entry) error {
 }
 
 // carryCuts blanks, where a document is now, what an edit that stays behind has taken out, or asks if its base is gone. That shows its readers no new word.
+// A file that cannot be blanked waits for review, as a copy of it would.
 func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 	there, found := j.successor(j.ctx, moved)
 	if !found || !j.mayWrite(j.Device, there.Scope) || there.Scope.ID == there.Scope.Space.Public() {
@@ -84,13 +85,53 @@ func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 		return err
 	}
 	owed, base, err := j.cutsOwed(moved, there, edit)
-	if owed == nil {
+	if err != nil {
 		return err
+	} else if owed == nil {
+		if unread, err := j.owesUnread(moved, there, edit); !unread {
+			return err
+		}
+		return j.holdOnce(there, edit)
 	}
 	blanked := &draft{Entry: there}
-	if _, err = j.blankFrom(base, blanked, owed); err == nil {
-		_, err = j.update(there, blanked)
+	if done, err := j.blankFrom(base, blanked, owed); err != nil {
+		return err
+	} else if !done && !blanked.merged {
+		return j.holdOnce(there, edit)
 	}
+	_, err = j.update(there, blanked)
+	return err
+}
+
+// owesUnread reports whether an edit has changed a moved file in a way that words cannot show.
+func (j *joiner) owesUnread(moved, there vault.Entry, edit *draft) (bool, error) {
+	base, err := j.baseAfterMove(moved, edit.Version)
+	if err != nil || base.Deleted || base.merged || j.wasWaived(moved, there, edit) {
+		return false, err
+	}
+	_, known, err := j.wording(edit)
+	if err != nil {
+		return false, err
+	} else if changes, err := j.changesUnread(step{base.Version, edit.Version}, !known); !changes {
+		return false, err
+	}
+	same, err := j.same(edit, &draft{Entry: there})
+	return !same && err == nil, err
+}
+
+// heldTopic, with the ID of an edit that a move has left behind, says that the moved file has been held for it.
+const heldTopic = "held-for/"
+
+// holdOnce leaves for review a moved file that cannot be given an edit's cuts. A writer's decision then stands, though the edit goes on waiting.
+func (j *joiner) holdOnce(there vault.Entry, edit *draft) error {
+	topic := heldTopic + edit.Version.String()
+	notes, err := j.Vault.Notes(there.Scope, topic)
+	if err != nil || there.Deleted || slices.ContainsFunc(notes, func(n vault.Note) bool { return j.Vault.NotedWith(there.Scope, n, authority.Write) }) {
+		return err
+	} else if err := j.hold(there); err != nil {
+		return err
+	}
+	_, err = j.Vault.SetNote(there.Scope, topic, []byte{1})
 	return err
 }
 

@@ -218,8 +218,8 @@ func (j *joiner) addMissed(m *Missed) error {
 				m.names = append(m.names, path.Base(before.Path))
 			}
 			gone, err := j.cutsOfStep(step{parent, r.ID})
-			if cuts[r.Author].Add(gone); err == nil && !m.whole && latest[r.Author] == "" {
-				m.whole, err = j.changes(step{parent, r.ID})
+			if cuts[r.Author].Add(gone); err == nil && !m.whole {
+				m.whole, err = j.changesUnread(step{parent, r.ID}, latest[r.Author] == "")
 			}
 			if isLost(err) {
 				bases[r.ID] = true
@@ -306,11 +306,13 @@ func (j *joiner) onlyLaterEditsFollow(t Taken) (later bool) {
 	return later
 }
 
-// changes reports whether a person has changed the content in a step.
-func (j *joiner) changes(s step) (bool, error) {
+// changesUnread reports whether a person has changed the content in a step, and its words cannot show how. With wordless they cannot.
+func (j *joiner) changesUnread(s step, wordless bool) (bool, error) {
 	from, errFrom := j.load(s.from)
 	to, errTo := j.load(s.to)
 	if err := errors.Join(errFrom, errTo); err != nil || from.Deleted || !isEditOf(to, from) {
+		return false, err
+	} else if partly, err := j.anyReadInPart(from, to); err != nil || !wordless && !partly {
 		return false, err
 	}
 	same, err := j.same(from, to)

@@ -218,20 +218,22 @@ func (j *joiner) awaitHistory(space authority.SpaceID, resource item.ResourceID)
 	return j.Node.Latest.AwaitHistory(ctx, space, resource)
 }
 
-// narrows reports whether a scope has all the readers of a moved document, and more. In doubt it has not.
+// narrows reports whether fewer people read a moved document than its old scope, or the same people on fewer devices. In doubt they do not.
 func (s Settler) narrows(from vault.Scope, to vault.Entry) bool {
-	old, now := s.readers(from), s.readers(to.Scope)
-	return len(now) > 0 && len(now) < len(old) && to.Scope.ID != to.Scope.Space.Public() && !s.widensToGuests(from, to) &&
-		!slices.ContainsFunc(now, func(reader identity.DeviceID) bool { return !slices.Contains(old, reader) })
+	oldPeople, old := s.readers(from)
+	people, now := s.readers(to.Scope)
+	fewer := people < oldPeople || len(now) < len(old) && !slices.ContainsFunc(now, func(reader identity.DeviceID) bool { return !slices.Contains(old, reader) })
+	return people > 0 && fewer && to.Scope.ID != to.Scope.Space.Public() && !s.widensToGuests(from, to)
 }
 
-func (s Settler) readers(in vault.Scope) (devices []identity.DeviceID) {
+func (s Settler) readers(in vault.Scope) (people int, devices []identity.DeviceID) {
+	persons := map[identity.PersonID]bool{}
 	_ = s.Node.Graph(in.Space, func(g *authority.Graph) { // A space without records has none.
 		for _, reader := range g.Readers(in.ID) {
-			devices = append(devices, reader.Device())
+			devices, persons[reader.Person()] = append(devices, reader.Device()), true
 		}
 	})
-	return devices
+	return len(persons), devices
 }
 
 // remakeAfterErasure applies rule 2. If the eraser has left no text, the edit waits for review like any that crossed an erasure.

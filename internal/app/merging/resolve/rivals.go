@@ -144,10 +144,29 @@ func (s Settler) HoldSecond(ctx context.Context, original, copied vault.Doc) err
 	return s.joiner(ctx, copied.Scope, copied.Resource).hold(there.Current)
 }
 
-// wasReviewed reports whether a person has accepted or restored a document after its deletion.
+// wasReviewed reports whether a person has accepted or restored a document after its deletion. An edit wins over one that only tidied it away, and
+// any device may then write on both. That is no review.
 func (s Settler) wasReviewed(doc vault.Doc) (bool, error) {
 	log, err := s.Vault.Log(doc.Scope, doc.Resource)
-	return !lastRevival(log).IsZero(), err
+	if err != nil {
+		return false, err
+	}
+	final := map[item.ID]bool{}
+	for _, r := range log {
+		if r.Deleted {
+			end, err := s.Vault.Stat(doc.Scope, doc.Resource, r.Version)
+			if err != nil {
+				return false, err
+			}
+			final[r.Version] = end.Marks.Has(document.Final)
+		} else if slices.ContainsFunc(r.Parents, func(id item.ID) bool {
+			isFinal, isEnd := final[id]
+			return isFinal || isEnd && r.Action == document.Restored
+		}) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // ReturnToErasersText is for a move whose text has been erased meanwhile. The version that the eraser left follows it, unless they have written another.

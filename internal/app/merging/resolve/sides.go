@@ -69,14 +69,17 @@ func (j *joiner) guardedInSide(side, base, other *draft) (*guarded, error) {
 		return nil, err
 	}
 	g := &guarded{merge: side.Version}
-	if known && comparable {
+	partly, err := j.anyReadInPart(side, other)
+	if err != nil {
+		return nil, err
+	} else if known && comparable {
 		cuts, err := j.cuts(other, base, side)
 		if err != nil {
 			return nil, err
 		} else if base.Deleted { // Either may have cut anything.
 			cuts.Add(merge.CutsOf(text, theirs, false))
 		}
-		if g.words = slices.DeleteFunc(wordsAt(text, cuts.Returned(text)), merge.VocabularyOf(theirs).Has); len(g.words) == 0 {
+		if g.words = slices.DeleteFunc(wordsAt(text, cuts.Returned(text)), merge.VocabularyOf(theirs).Has); len(g.words) == 0 && !partly {
 			return nil, nil
 		}
 		g.settings = merge.SettingsOf(g.words, text)

@@ -1,0 +1,169 @@
+package peer_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/content/document"
+	"harborline/internal/content/merge"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/tools/slow"
+	"harborline/tools/testnet"
+)
+
+// Ben edits a file offline, and Ana then gives it to more readers.
+func TestALateRedactionReachesEachTextThatWasMadeMeanwhile(t *testing.T) {
+	slow.Test(t)
+	photo := fileKind{".raw", func(_ *testing.T, first, second, more string) string { return "\x00" + first + second + more }}
+	for _, kind := range append(slices.Clip(fileKinds), photo) {
+		testnet.RunVirtual(t, kind.ext, func(t *testing.T) { testALateRedaction(t, kind, kind.ext != photo.ext) })
+	}
+}
+
+func TestALateRedactionPastWhatIsReadOfAFileReachesThemToo(t *testing.T) {
+	slow.Test(t)
+	rows := strings.Repeat(strings.Repeat("-", 1023)+"\n", merge.MaxText>>10)
+	long := fileKind{".csv", func(t *testing.T, first, second, more string) string {
+		return "who,what\n" + rows + fileKinds[1].make(t, first, second, more)
+	}}
+	testnet.Virtual(t, func(t *testing.T) { testALateRedaction(t, long, false) })
+}
+
+// testALateRedaction also plays an edit that takes nothing out, if the words of the kind can show that.
+func testALateRedaction(t *testing.T, kind fileKind, readable bool) {
+	c, ctx, yes := colleaguesIn(t), t.Context(), client.WriteOptions{BringBack: true, Consent: client.Consent{Confirmed: true}}
+	dan := testnet.Device(t, "Dan", c.host)
+	c.withWide()
+	c.ana.Share(dan, "wide", client.Read)
+	named, edits := kind.make(t, sourceName, otherName, ""), map[string]string{"cut": kind.make(t, "nobody", otherName, "")}
+	if readable {
+		edits["ordinary"] = kind.make(t, sourceName, otherName, "Soon.")
+	}
+	routes := map[string]func(name string) (reader *testnet.Peer, there string){
+		"copy": func(name string) (*testnet.Peer, string) {
+			must(c.ana.Copy(ctx, client.Selection{Doc: testnet.Doc("news:" + name)}, testnet.Doc("wide:"+name), yes))(t)
+			return dan, "wide:" + name
+		},
+		"move": func(name string) (*testnet.Peer, string) {
+			must(c.ana.Move(ctx, testnet.Doc("news:"+name), testnet.Doc("wide:"+name), yes))(t)
+			return dan, "wide:" + name
+		},
+		"publication": func(name string) (*testnet.Peer, string) {
+			public := must(c.ana.Publish(ctx, client.PublishRequest{Doc: testnet.Doc("news:" + name), Despite: true, KeepMetadata: true}))(t)
+			return c.ana, public.Scope + ":" + public.Path
+		},
+	}
+	each := func(do func(route, edit, name string)) {
+		for route := range routes {
+			for edit := range edits {
+				do(route, edit, fmt.Sprint(route, "-", edit, kind.ext))
+			}
+		}
+	}
+	each(func(_, _, name string) {
+		c.ana.Write("news:"+name, named, client.Saved)
+		c.ben.AwaitText("news:"+name, named)
+	})
+	whileOffline(c.ben, func() { each(func(_, edit, name string) { c.ben.Write("news:"+name, edits[edit], client.Local) }) })
+	time.Sleep(time.Minute)
+	readers, places := map[string]*testnet.Peer{}, map[string]string{}
+	each(func(route, _, name string) {
+		readers[name], places[name] = routes[route](name)
+		readers[name].AwaitText(places[name], named)
+	})
+	c.ben.Start()
+	time.Sleep(2 * time.Minute)
+	each(func(_, edit, name string) {
+		got, err := readers[name].ReadAll(ctx, testnet.Doc(places[name]), "")
+		if edit == "ordinary" && string(got) != named {
+			t.Errorf("%s has become %q: %v", name, got, err)
+		} else if edit == "cut" && err == nil && strings.Contains(wordsOfFile(t, got), sourceName) {
+			t.Errorf("%s still has the name", name)
+		}
+	})
+	for _, held := range must(c.ana.SetAside(ctx, "wide"))(t) { // A writer's decision stands.
+		if held.Path == "move-cut"+kind.ext {
+			must(c.ana.Accept(ctx, client.Doc{Scope: held.Scope, Resource: held.Resource}, held.Version, yes))(t)
+			c.ben.Stop()
+			c.ben.Start()
+			time.Sleep(time.Minute)
+			dan.AwaitText("wide:"+held.Path, named)
+		}
+	}
+}
+
+func TestOfflineWorkStaysOutOfTheOldPlaceThoughTheGroupHasAReaderFromOutside(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		c := colleaguesIn(t)
+		c.begin(sourcedStory)
+		c.withProbe(c.ben, client.Write)
+		c.ana.Share(testnet.Device(t, "Lawyer", c.host), "news/probe", client.Read)
+		c.ana.Share(testnet.Device(t, "Dan", c.host), "news", client.Read)
+		time.Sleep(time.Minute)
+		const added = sourcedStory + "\nThe invoices came from Petrov.\n"
+		whileOffline(c.ben, func() {
+			c.ben.Write("news:story.md", added, client.Local)
+			c.say(c.ben, client.CommentRequest{Text: "Petrov is in accounts."})
+		})
+		must(c.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc(movedStory), client.WriteOptions{Consent: client.Consent{Confirmed: true}}))(t)
+		c.settled(c.ben.Start())
+		time.Sleep(time.Minute)
+		if got := wordsFor(t, c.cat, "news") + fmt.Sprint(c.threadsAt(c.cat, c.oldPlace())); strings.Contains(got, "Petrov") {
+			t.Fatalf("a reader of the old place gets:\n%s", got)
+		}
+		c.ana.AwaitText(movedStory, added)
+		c.wantThreads(c.ana, testnet.Doc(movedStory), "Petrov is in accounts.")
+	})
+}
+
+func TestARestoredLaptopDoesNotBringBackACommentThatWasErasedAfterAMove(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		c, there := colleaguesIn(t), testnet.Doc(movedStory)
+		c.begin(sourcedStory)
+		c.withProbe(c.ben, client.Write)
+		whileOffline(c.ben, func() {
+			c.say(c.ben, client.CommentRequest{Text: "Petrov is in accounts."})
+			c.say(c.ben, client.CommentRequest{Text: "Shorter?"})
+		})
+		c.ben.Config.Network = unplugged{}
+		putBack := snapshotHome(t, c.ben.Start())
+		c.ben.Stop()
+		c.ben.Config.Network = nil
+		c.moveIntoProbe()
+		c.settled(c.ben.Start())
+		c.wantThreads(c.ana, there, "Petrov is in accounts.", "Shorter?")
+		for _, thread := range must(c.ana.Comments(t.Context(), there))(t).Threads {
+			if strings.Contains(fmt.Sprint(thread), "Petrov") {
+				must(c.ana.EraseComment(t.Context(), client.EraseCommentRequest{Doc: there, Comment: thread.ID}))(t)
+			}
+		}
+		putBack()
+		time.Sleep(2 * time.Minute)
+		c.wantThreads(c.ana, there, "Shorter?")
+		c.wantThreads(c.cat, c.oldPlace())
+	})
+}
+
+// A synced folder joins the edit of a move's copy with the deletion that tidied that away, before the move is given up.
+func TestOnlyAPersonsDecisionSparesASecondCopyItsReview(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		c, ctx := colleaguesIn(t), t.Context()
+		c.withProbe(c.ben, client.Write)
+		first := must(item.ParseID(c.ana.Write(movedStory, draft, client.Saved).Version))(t)
+		edit := must(item.ParseID(c.ana.Write(movedStory, draft+"More.\n", client.Saved).Version))(t)
+		original, copied, docs := located(t, c.ana, "news:story.md").Doc(), located(t, c.ana, movedStory).Doc(), c.ana.Running.Documents
+		tidied := must(docs.Vault.TidyAway(ctx, copied.Scope, copied.Resource, []item.ID{first}))(t)
+		must(docs.Vault.Amend(ctx, copied.Scope, vault.Write{Resource: copied.Resource, Parents: []item.ID{edit, tidied.Version}, Action: document.Accepted}))(t)
+
+		must(0, docs.Settler().HoldSecond(ctx, original, copied))(t)
+		held := c.awaitHeld(movedStory, draft+"More.\n")
+		must(c.ana.Accept(ctx, client.Doc{Scope: held.Scope, Resource: held.Resource}, held.Version, client.WriteOptions{}))(t)
+		must(0, docs.Settler().HoldSecond(ctx, original, copied))(t)
+		wantText(t, c.ana, movedStory, draft+"More.\n")
+	})
+}
