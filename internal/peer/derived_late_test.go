@@ -36,7 +36,7 @@ func TestALateRedactionPastWhatIsReadOfAFileReachesThemToo(t *testing.T) {
 
 // testALateRedaction also plays an edit that takes nothing out, if the words of the kind can show that.
 func testALateRedaction(t *testing.T, kind fileKind, readable bool) {
-	c, ctx, yes := colleaguesIn(t), t.Context(), client.WriteOptions{BringBack: true, Consent: client.Consent{Confirmed: true}}
+	c, ctx, yes := colleaguesIn(t), t.Context(), client.WriteOptions{Consent: client.Consent{Confirmed: true}}
 	dan := testnet.Device(t, "Dan", c.host)
 	c.withWide()
 	c.ana.Share(dan, "wide", client.Read)
@@ -46,7 +46,7 @@ func testALateRedaction(t *testing.T, kind fileKind, readable bool) {
 	}
 	routes := map[string]func(name string) (reader *testnet.Peer, there string){
 		"copy": func(name string) (*testnet.Peer, string) {
-			must(c.ana.Copy(ctx, client.Selection{Doc: testnet.Doc("news:" + name)}, testnet.Doc("wide:"+name), yes))(t)
+			must(c.ana.Copy(ctx, client.Selection{Doc: testnet.Doc("news:" + name)}, testnet.Doc("wide:"+name), client.WriteOptions{BringBack: true, Consent: yes.Consent}))(t)
 			return dan, "wide:" + name
 		},
 		"move": func(name string) (*testnet.Peer, string) {
