@@ -65,7 +65,7 @@ func documentRoutes() []route {
 		{
 			method: http.MethodGet, path: "/v1/content", summary: "The bytes of a version; supports Range",
 			params: with(docParams, versionParam, param{"download", "true: the user keeps it as a file, so a later write with no base is checked against it.", false}),
-			out: body{contentType: client.ContentBinary}, handle: serveContent,
+			out:    body{contentType: client.ContentBinary}, handle: serveContent,
 		},
 	}
 }
