@@ -19,7 +19,7 @@ func TestOverloadedHostsSupplyEachOtherBeforeTheirReaders(t *testing.T) {
 	}
 	w.run(writes * 8 * time.Millisecond)
 	taken := slices.DeleteFunc(slices.Clone(n.writes[len(n.writes)-writes:]), func(wr *write) bool { return !wr.isSaved() }) // The brake holds the rest.
-	if len(taken) < 34 { // That is how many the brake lets through with this seed.
+	if len(taken) < 34 {                                                                                                     // That is how many the brake lets through with this seed.
 		t.Fatalf("the hosts took only %d writes", len(taken))
 	}
 	need := time.Duration(2 * float64(len(taken)) * size / mbit(20) * float64(time.Second)) // One host sends both copies.
