@@ -11,7 +11,7 @@ import (
 )
 
 // escape matches one character or byte as a link, a web page or JSON writes it.
-var escape = lazyre.New(`%[[:xdigit:]]{2}|&#?\w+;|\\u[[:xdigit:]]{4}|\\[nrt]`)
+var escape = lazyre.New(`%[[:xdigit:]]{2}|&#?\w+;|\\u[[:xdigit:]]{4}|\\n`)
 
 // embedded matches the bytes of a picture or another file inside a text. They have no words.
 var embedded = lazyre.New(`;base64,[[:alnum:]+/]{64,}`)

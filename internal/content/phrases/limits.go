@@ -3,8 +3,8 @@ package phrases
 const (
 	// maxGap is how many bytes of spaces and punctuation may stand between two words of a phrase.
 	maxGap = 24
-	// leastSplit is the fewest bytes of a phrase that is also found with a gap inside one of its words.
-	leastSplit = 5
+	// leastSplit is the fewest digits of a number that is also found in other groups than it was typed in.
+	leastSplit = 7
 	// stride is how many bytes of two texts are compared at a time.
 	stride = 128
 	// setting is how many bytes on either side of a blank show where it stands, and leastSetting how many of those an edit must have left.

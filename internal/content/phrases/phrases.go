@@ -77,7 +77,7 @@ func (a *attempt) takes(text string, word merge.Span) bool {
 	switch {
 	case last < 0, slices.Contains(a.ends, a.read) && joins(text[a.spans[last].End:word.Start]):
 		a.spans = append(a.spans, word)
-	case len(a.joined) >= leastSplit && splits(text[:a.spans[last].End], text[a.spans[last].End:word.Start], text[word.Start:]):
+	case a.splits(text[:a.spans[last].End], text[a.spans[last].End:word.Start], text[word.Start:]):
 		a.spans[last].End = word.End
 	default:
 		return false
@@ -85,21 +85,19 @@ func (a *attempt) takes(text string, word merge.Span) bool {
 	return true
 }
 
-// splits reports whether a gap can stand inside one name or number: a space between digits, a stop, a dash or an apostrophe.
-// The last cannot before a small letter, since "she'll" is not Shell.
-func splits(before, gap, after string) bool {
+// splits reports whether a gap can stand inside one name or number: a dash or an apostrophe before a capital,
+// or a space or a dash in a number as long as a telephone's. So "she'll" is not Shell, and 142.50 is not 14250.
+func (p *Phrase) splits(before, gap, after string) bool {
 	last, _ := utf8.DecodeLastRuneInString(before)
 	mark, size := utf8.DecodeRuneInString(gap)
 	next, _ := utf8.DecodeRuneInString(after)
 	switch {
 	case size != len(gap):
 		return false
-	case unicode.Is(unicode.Zs, mark):
-		return unicode.IsDigit(last) && unicode.IsDigit(next)
-	case mark == '\'' || mark == '’':
-		return !unicode.IsLower(next)
+	case unicode.IsDigit(last) && unicode.IsDigit(next):
+		return len(p.joined) >= leastSplit && unicode.In(mark, unicode.Zs, unicode.Dash)
 	}
-	return mark == '.' || unicode.Is(unicode.Dash, mark)
+	return unicode.IsUpper(next) && (mark == '\'' || mark == '’' || unicode.Is(unicode.Dash, mark))
 }
 
 // joins reports whether the words on either side of a gap follow each other.

@@ -18,6 +18,7 @@ func TestWordsAreFoundAsPeopleWriteThem(t *testing.T) {
 		{"ann@example.org", "Write to <Ann@Example.org>.", "Write to <[...]>."},
 		{"王小明", "据王小明说，小明走了。", "据[...]说，小明走了。"},
 		{"OBrien\nAnnemarie", "O'Brien, O’BRIEN and Anne-Marie, not Anne Marie.", "[...], [...] and [...], not Anne Marie."},
+		{"14250\n1425000\nNewman\nAnna", `142.50, 14-250, 14250.00, 1.425.000, new-man, C:\tanna`, `142.50, 14-250, [...].00, 1.425.000, new-man, C:\tanna`},
 		{"Shell", "Shell says she'll pay.", "[...] says she'll pay."},
 		{"912 34 567", "Call 9123-4567, 91 23 45 67 or 9123, 4567.", "Call [...], [...] or 9123, 4567."},
 		{"Jan Berg", "[notes](files/Jan%20Berg.pdf) are 100% by Jan&nbsp;Berg", "[notes](files/[...].pdf) are 100% by [...]&nbsp;[...]"},
