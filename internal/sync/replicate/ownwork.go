@@ -35,7 +35,7 @@ const (
 
 // ownWork has a space's documents in which this device has work to settle.
 type ownWork struct {
-	// inReach is set while another member is connected, and lostAt is when it last ceased to be.
+	// inReach is set while another member is connected who may be sent work, and lostAt is when it last ceased to be.
 	inReach bool
 	lostAt  time.Time
 	docs    map[*history.Document]*unsettled
@@ -85,9 +85,9 @@ type Unsettled struct {
 
 // noteReach applies rule 1 if a member has just come in reach.
 func (w *ownWork) noteReach(s *space) {
-	was := w.inReach
+	was, serves := w.inReach, len(s.graph.Hosts()) == 0 || s.fresh.Serves(s.n.now)
 	w.inReach = slices.ContainsFunc(s.channels, func(c *channel) bool {
-		return !c.closed && c.records.heard && c.membership == authority.Member && !c.withRelay()
+		return !c.closed && c.records.heard && c.membership == authority.Member && !c.withRelay() && (c.host || serves)
 	})
 	if was && !w.inReach {
 		w.lostAt = s.n.now
