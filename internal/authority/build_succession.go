@@ -51,6 +51,35 @@ func (g *Graph) Enact(signer Signer, proposal *Record, approvals []Approval, car
 	return b.result()
 }
 
+// CarryOver returns grants by the signer, as far as they may make them, in place of the new terms that a succession ends only for not having seen them.
+// Their holders had more when it was proposed, and would otherwise have nothing. enacted are the records of [Graph.Enact], which are not held yet.
+func (g *Graph) CarryOver(signer *identity.Device, enacted []*Record) ([]*Record, error) {
+	seen := g.knownTo(enacted[0])
+	var ids []RecordID
+	for _, ended := range g.Unseen(enacted[0]) {
+		y := lookup[grant](g, ended.ID)
+		if slices.ContainsFunc(y.tally.grants, func(x *grant) bool {
+			return seen.has(x.at) && !g.deadIn(x, seen) && x.ownTerms().Covers(y.ownTerms()) && g.heir(x) == y && x != y && !x.live()
+		}) {
+			ids = append(ids, ended.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	after, err := g.Revised(g.IsVoid, nil)
+	for _, r := range enacted {
+		if err == nil {
+			err = after.Add(r)
+		}
+	}
+	if err != nil || after.Membership(signer.ID()) != Member {
+		return nil, err
+	}
+	records, _, err := after.Reissue(signer, ids)
+	return records, err
+}
+
 // Enacted returns the held record that put a proposal into force, or nil.
 func (g *Graph) Enacted(proposal *Record) *Record {
 	if t := g.termByID[proposal.Term()]; t != nil {

@@ -243,3 +243,16 @@ func TestNewTermsMakeNobodyHearOfAShorterLease(t *testing.T) {
 		equal(t, name+"'s removal ends older access", s.g.EndsOlder(removal[0].ID(), shorter.ID()), older)
 	}
 }
+
+func TestAChangeOfOwnersKeepsThoseWhoseTermsChangedAfterItWasProposed(t *testing.T) {
+	s := desk(t)
+	proposal := must(s.g.Propose(dev("ada"), Charter{Owners: []identity.PersonID{who("ada")}}))
+	s.replace("olga", "xavier", Terms{Level: Write, Until: autumn})
+	s.replace("olga", "temp", Terms{Level: Admin, NoHistory: true})
+	s.grantOnTerms("olga", "yuki", Terms{Level: Write})
+	enacted := must(s.g.Enact(dev("ada"), proposal, []Approval{proposal.Approve(recovery("olga")), proposal.Approve(recovery("omar"))}, nil))
+	s.add(append(enacted, must(s.g.CarryOver(dev("ada"), enacted))...)...)
+	equal(t, "the terms of one who was given less", s.liveTerms(t, "xavier"), Terms{Level: Write, Until: autumn})
+	equal(t, "one who was given more", s.has("temp"), None)
+	equal(t, "a newcomer", s.has("yuki"), None)
+}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 
@@ -209,6 +210,19 @@ func (g *Graph) rankOwners() {
 		}
 		g.badges.spoil(p)
 	}
+}
+
+// Seats returns what a person's items name in place of grants, for each seat that they have had.
+func (g *Graph) Seats(id identity.PersonID) (proofs [][]RecordID) {
+	for _, t := range g.terms {
+		if r := g.recordOf(t); slices.Contains(t.Owners, id) && r.kind == KindGenesis {
+			proofs = append(proofs, nil)
+		} else if slices.Contains(t.Owners, id) {
+			proofs = append(proofs, []RecordID{r.id})
+		}
+	}
+	slices.SortFunc(proofs, func(a, b []RecordID) int { return slices.CompareFunc(a, b, codec.CompareIDs) })
+	return proofs
 }
 
 // seatProof returns what an owner names in place of grants: nothing for a seat in the genesis, and

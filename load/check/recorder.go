@@ -197,7 +197,7 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		}
 	case // No check reads these. They keep up a connection or a channel,
 		*protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Same, *protocol.Update, *protocol.SetMode, *protocol.Close,
-		*protocol.Renew, *protocol.Renewed, *protocol.Met, *protocol.Clock, *protocol.FeedFrom, *protocol.Carry, *protocol.Load,
+		*protocol.Renew, *protocol.Renewed, *protocol.Met, *protocol.AskWhen, *protocol.MadeWhen, *protocol.Clock, *protocol.FeedFrom, *protocol.Carry, *protocol.Load,
 		// ask or refuse,
 		*protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.WantVotes, *protocol.Fetch,
 		*protocol.NoBlobs, *protocol.Absent,

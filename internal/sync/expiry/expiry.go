@@ -145,11 +145,25 @@ func (x *Dates) Overdue(s Space) bool {
 // A node that leaves the revoking to the hosts goes by its own clock, since they may be out of reach for a whole lease.
 // If that clock is fast, the peer is still served by them.
 func (x *Dates) Bars(s Space, peer identity.DeviceID) bool {
+	date := x.comeFor(s, peer)
+	return date != 0 && s.Graph().Overstays(peer, date)
+}
+
+func (x *Dates) comeFor(s Space, peer identity.DeviceID) authority.EndDate {
 	date := max(x.unsigned, x.alleged)
 	if len(x.dates) > 0 && !s.Host() && !s.Graph().IsHost(peer) && len(s.Graph().Hosts()) > 0 {
 		date = max(date, x.ended(s))
 	}
-	return date != 0 && s.Graph().Overstays(peer, date)
+	return date
+}
+
+// TakesUntil returns the date by which this node judges a peer's own new work, or zero. What it takes counts as saved before the revocation,
+// so it takes none from someone whose time is up, or may be under rule 3. They hand that over once they are revoked, as anyone does who is removed.
+func (x *Dates) TakesUntil(s Space, peer identity.DeviceID) authority.EndDate {
+	if x.Overdue(s) {
+		return max(x.comeFor(s, peer), x.ended(s), x.attested)
+	}
+	return x.comeFor(s, peer)
 }
 
 // ended returns the latest date that has come, and books a tick for the next.

@@ -149,6 +149,10 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	case *protocol.Checked: // Even of a record that the receiver has named, it says that the space has it now.
 		return allow(v.known(to) && v.mayHearOf(to, m.Kept) && v.mayHearOf(to, m.Confirmed) &&
 			(len(m.Unheard) == 0 || v.membership(to) == authority.Member))
+	case *protocol.AskWhen:
+		return allow(v.known(to) && (!v.Graph.Has(m.Made) || v.mayKnow(to, m.Made)))
+	case *protocol.MadeWhen:
+		return allow(v.membership(to) == authority.Member)
 	case *protocol.Voids: // A former member that has a void record and cannot learn so may never hand over.
 		return allow(v.known(to) && !slices.ContainsFunc(m.IDs, func(id authority.RecordID) bool { return !v.Graph.IsVoid(id) }))
 	case *protocol.WantVotes: // A former host still has its own.

@@ -67,7 +67,7 @@ func Deadlines() func(*Entry) []Deadline {
 func (d Deadline) metBy(e *Entry) bool {
 	ev := &e.Scope.Space.Evidence
 	stored := e.Ref <= d.inTime && (!e.Own() || d.hostless) // An author who is let back in is no witness for itself.
-	return stored || d.own.vouchesFor(e) || ev.before[precedence{e.ID, d.Revocation}]
+	return stored || d.own.vouchesFor(e) || ev.before[precedence{e.ID, d.Revocation}] || d.heldBefore(e)
 }
 
 // InTime returns a test of whether an item whose signer has been revoked is known to be from before that was confirmed.
@@ -98,9 +98,16 @@ func (sc *Scope) isLeaving(revocation authority.RecordID) bool {
 	g := sc.Space.auth.Graph()
 	signer := g.Record(revocation).Signer()
 	person, known := g.PersonOf(signer)
-	return known && slices.ContainsFunc(g.GrantsTo(authority.Audience{Person: person}), func(grant authority.Grant) bool {
+	if !known {
+		return false
+	}
+	rights := g.Seats(person)
+	for _, grant := range g.GrantsTo(authority.Audience{Person: person}) {
+		rights = append(rights, []authority.RecordID{grant.ID})
+	}
+	return slices.ContainsFunc(rights, func(right []authority.RecordID) bool {
 		return slices.ContainsFunc([]authority.Level{authority.Write, authority.Comment}, func(level authority.Level) bool {
-			return slices.Contains(g.CutsEnding(signer, sc.ID, level, []authority.RecordID{grant.ID}), revocation)
+			return slices.Contains(g.CutsEnding(signer, sc.ID, level, right), revocation)
 		})
 	})
 }

@@ -22,6 +22,9 @@ type Moments struct {
 	grown clocks.Growth
 	// Made has this device's revocations by their IDs, and its notices of retirement by their hashes.
 	Made map[[32]byte]StoredMoment
+	// Inquiries are the questions of bystander.go that are open, and leads has the answers for each revocation.
+	Inquiries []Inquiry
+	leads     map[[32]byte][]clocks.Lead
 }
 
 // StoredMoment is a moment, and its entry in the store.
@@ -100,7 +103,7 @@ func (s *Space) resumeMoments() {
 func (s *Space) madeHere(revocation authority.RecordID) (StoredMoment, bool) {
 	made, known := s.Moments.Made[revocation]
 	if r := s.auth.Graph().Record(revocation); !known && r != nil && r.Kind() == authority.KindRetire && r.Notice() != nil {
-		made, known = s.Moments.Made[sha256.Sum256(r.Notice().Marshal())]
+		made, known = s.noticeMade(sha256.Sum256(r.Notice().Marshal()))
 	}
 	return made, known
 }

@@ -63,6 +63,8 @@ type Node struct {
 	// leaders are the orders that lead others, in all spaces.
 	leaders  map[ledOrder]*Order
 	Archiver Archiver
+	// notices has those of retirement that this device has made, by their hashes.
+	notices map[[32]byte]notice
 }
 
 // Init readies a zero Node, which must not be copied afterwards.

@@ -376,6 +376,9 @@ func (s *Space) AfterRevocation(revoker bool) {
 		default:
 			sc.StaleSupport = true
 			sc.askForVouches()
+			for _, sg := range retired {
+				sc.inquire(sg)
+			}
 			sc.keepView(slices.DeleteFunc(retired, sc.keepsViewOf)) // Those that no new record has revoked.
 			s.Recounts.At = s.effects.WakeIn(RecountAfter)
 		}

@@ -36,6 +36,7 @@ func (sc *Scope) witness() {
 			collect.Put(&s.Evidence.Witnessed, e.ID, true)
 			s.Evidence.add(&DatedReceipt{Dated: protocol.SignDated(s.n.cfg.Device, clocks.Date{}, []item.ID{e.ID}), Signer: s.n.self, At: s.n.process.Clock(),
 				testimony: &testimony{Witnessed: protocol.Witnessed{Scope: sc.ID, Held: held}}, Due: true, Spare: true})
+			sc.inquire(e.Signer)
 			s.effects.Reroute()
 		}
 	}
@@ -50,7 +51,9 @@ func (s *Space) Testify(r *DatedReceipt) *protocol.Witnessed {
 }
 
 // HearsEvidence reports whether this node is a judge, or without hosts has made a revocation.
-func (s *Space) HearsEvidence() bool { return s.judges() || s.Hostless() && len(s.Moments.Made) > 0 }
+func (s *Space) HearsEvidence() bool {
+	return s.judges() || s.Hostless() && len(s.Moments.Made)+len(s.n.notices) > 0
+}
 
 // Removers returns the devices that this one's word is for, until its version has a vouch or has been reviewed.
 func (ev *Evidence) Removers(r *DatedReceipt) (devices []identity.DeviceID) {

@@ -113,6 +113,8 @@ const (
 	TagRaise
 	// TagRemade has a version of this node's that was never sent, and the Placed that stands for it.
 	TagRemade
+	// TagNotice has the hash of a notice of retirement in place of a space, and the clocks.Sample at which this device made it.
+	TagNotice
 )
 
 // Stored is an item in the store. Read back from meta, the item has no Raw,

@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
+	"harborline/internal/sync/clocks"
 	"harborline/internal/sync/election"
 	"harborline/internal/sync/item"
 )
@@ -151,6 +152,10 @@ func (d *decoder) message(t tag) Message {
 		return &FeedFrom{Carrier: d.Key(), Failed: d.Key()}
 	case tagForward:
 		return &Forward{To: d.Key(), Priority: d.priority(), IDs: d.ids()}
+	case tagAskWhen:
+		return &AskWhen{Made: d.Key(), Sent: clocks.ReadMoment(&d.Reader)}
+	case tagMadeWhen:
+		return d.madeWhen()
 	case tagMet:
 		return d.met()
 	case tagClock:

@@ -192,10 +192,5 @@ func (cs *Cuts) NoteRetiring(notice identity.Retirement) {
 	n := cs.node
 	n.lock()
 	defer n.unlock()
-	key := sha256.Sum256(notice.Marshal())
-	for _, s := range n.order {
-		if _, known := s.Moments.Made[key]; !known && s.graph != nil && s.Hostless() {
-			s.MarkMoment(history.MadeAt, key[:])
-		}
-	}
+	n.history.NoteRetiring(sha256.Sum256(notice.Marshal()))
 }

@@ -7,6 +7,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/expiry"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/layout"
 )
 
@@ -21,6 +22,13 @@ func (x *expiries) overdue() bool                    { return x.dates.Overdue(x)
 func (x *expiries) bars(peer identity.DeviceID) bool { return x.dates.Bars(x, peer) }
 func (x *expiries) allege()                          { x.dates.Allege(x) }
 func (x *expiries) tick()                            { x.dates.Tick(x) }
+
+// refuses reports whether a peer brings work of its own after its last day.
+func (x *expiries) refuses(it *item.Item, peer identity.DeviceID) bool {
+	s := x.space
+	return x.dates.Any() && it.Author == peer && (it.Kind == item.Version || it.Kind == item.Vouch) &&
+		s.graph.Outlasted(peer, it.Scope, s.LevelFor(it), it.Grants, x.dates.TakesUntil(x, peer))
+}
 
 func (x *expiries) Graph() *authority.Graph { return x.space.graph }
 func (x *expiries) Host() bool              { return x.space.host }
@@ -44,6 +52,7 @@ func (x *expiries) Answering(i int) (bool, time.Time) {
 func (x *expiries) Tell(ended authority.EndDate) {
 	for _, c := range x.space.channels {
 		c.tellClock(ended)
+		c.askWhen()
 	}
 }
 

@@ -109,6 +109,8 @@ func (in *intake) take(m *protocol.Item) error {
 		return nil
 	} else if !entitled {
 		return errNotEntitled
+	} else if s.expiries.refuses(it, c.link.peer) {
+		return nil
 	}
 	if it.Kind == item.Envelope && sc.IsSpent(it.Epoch, it.To, it.Rank, it.Parents) {
 		if !c.shares(sc.Main) { // A dismissed host need not keep it.

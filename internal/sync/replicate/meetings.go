@@ -1,6 +1,8 @@
 package replicate
 
 import (
+	"slices"
+
 	"harborline/internal/authority"
 	"harborline/internal/base/collect"
 	"harborline/internal/base/flat"
@@ -14,6 +16,8 @@ import (
 type channelMeetings struct {
 	asked int
 	owed  bool
+	// askedWhen are the revocations that the other end has been asked about.
+	askedWhen [][32]byte
 }
 
 // noteMeeting follows a reading of another device's stopwatch.
@@ -46,4 +50,21 @@ func (c *channel) addMeetings(m *protocol.Clock) bool {
 		x.owed, m.Met = false, met[max(len(met)-protocol.MaxMeetings, 0):]
 	}
 	return m.WantsMet || len(m.Met) > 0
+}
+
+// askWhen puts this writer's open questions to a remover that cannot vouch.
+func (c *channel) askWhen() {
+	s, x := c.space, &c.clock.meetings
+	for _, q := range s.Moments.Inquiries {
+		if q.Of == c.link.peer && !c.greeting && c.records.heard && !slices.Contains(x.askedWhen, q.Made) {
+			x.askedWhen = append(x.askedWhen, q.Made)
+			c.send(controlLane, &protocol.AskWhen{Made: q.Made, Sent: s.Moment()})
+		}
+	}
+}
+
+func (c *channel) onAskWhen(m *protocol.AskWhen) {
+	if answer := c.space.AnswerWhen(c.link.peer, m); answer != nil {
+		c.send(controlLane, answer)
+	}
 }

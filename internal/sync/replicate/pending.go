@@ -368,7 +368,7 @@ func (ps *pendingRecords) reachedDevices(p *pending) bool {
 	s := ps.space
 	isMember := func(id identity.DeviceID) bool { return s.graph.Membership(id) == authority.Member }
 	lacks := func(c *channel) bool {
-		return c.membership == authority.Member && c.link.well() && !slices.Contains(p.keptOn, c)
+		return c.membership == authority.Member && c.link.well() && !slices.Contains(p.keptBy(), c.link.peer) // Two peers can have two channels.
 	}
 	return s.standing.others(nil) == 0 || slices.ContainsFunc(p.keptBy(), isMember) && !slices.ContainsFunc(s.channels, lacks)
 }

@@ -325,6 +325,10 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.onRunKey(m)
 	case *protocol.Receipt:
 		c.receipts.onReceipt(m)
+	case *protocol.AskWhen:
+		c.onAskWhen(m)
+	case *protocol.MadeWhen:
+		c.space.HearWhen(c.link.peer, m)
 	case *protocol.Met:
 		c.onMet(m)
 	case *protocol.Motion:

@@ -73,6 +73,9 @@ func (n *Node) replay() error {
 			return nil
 		case layout.TagRetiring:
 			return nil
+		case layout.TagNotice:
+			n.history.RestoreNotice(&r, ref)
+			return nil
 		}
 		s := n.space(r.Key())
 		if found[s] == nil {

@@ -415,8 +415,9 @@ func (rt *routes) toMembers() {
 		s.swarm.call()
 		return
 	}
+	tells := s.membership == authority.Former && len(s.pending.answerable()) > 0 // It may hold nothing, and still bring a retirement.
 	for _, sc := range s.Scopes {
-		if !sc.Held && workOf(sc).handOver == nil {
+		if !sc.Held && workOf(sc).handOver == nil && (!tells || sc.ID != s.id.Root()) {
 			continue
 		}
 		var count [up + 1]int

@@ -35,6 +35,9 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, o *grantin
 	if err != nil {
 		return schema.Granted{}, err
 	}
+	if o.replaces {
+		s.awaitRecords(scope.Space, req.Waiting)
+	}
 	terms := authority.Terms{Scope: scope.ID, CanShare: req.CanShare, NoHistory: req.NoHistory}
 	if terms.Level, err = input.ParseLevel(req.Level); err != nil {
 		return schema.Granted{}, err
@@ -85,20 +88,38 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, o *grantin
 	link := s.Reach.LinkTo(scope.Space)
 	link.Grant = &o.grant
 	out.Grant, out.Link = o.grant.String(), link.String()
-	out.Level, out.Why = s.standingAfter(o)
-	_ = s.Node.Graph(scope.Space, func(g *authority.Graph) {
-		made, _ := g.Describe(o.grant)
-		out.Until = apitypes.Date(made.Until)
-	})
 	if req.Name != "" {
 		_, unsaved := s.Contacts.SaveContact(req.Name, card, contacts.CheckNewContact)
 		err = cmp.Or(err, apitypes.DoneHere(unsaved))
 	}
-	if len(o.cuts) > 0 {
-		confirmation, unconfirmed := s.Ledger.ConfirmRecords(ctx, scope, req.Waiting, o.cuts...)
+	if cuts := s.awaitedBy(o); len(cuts) > 0 {
+		confirmation, unconfirmed := s.Ledger.ConfirmRecords(ctx, scope, req.Waiting, cuts...)
 		out.Confirmation, err = &confirmation, cmp.Or(unconfirmed, err)
 	}
+	out.Level, out.Why = s.standingAfter(o) // The wait may have brought other grants.
+	_ = s.Node.Graph(scope.Space, func(g *authority.Graph) {
+		made, _ := g.Describe(o.grant)
+		out.Until = apitypes.Date(made.Until)
+	})
 	return out, err
+}
+
+// awaitedBy returns the cuts that new terms need confirmed: their own, and those of an earlier try that are still pending.
+func (s *Service) awaitedBy(o *granting) []*authority.Record {
+	if !o.replaces {
+		return nil
+	}
+	cuts := slices.Clone(o.cuts)
+	pending := s.Ledger.PendingIn(o.scope.Space)
+	_ = s.Node.Graph(o.scope.Space, func(g *authority.Graph) {
+		for _, cut := range pending {
+			again := func(own *authority.Record) bool { return own.ID() == cut.ID() }
+			if earlier := g.Record(cut.Successor()); earlier != nil && earlier.Audience() == o.terms.To && earlier.Scope() == o.scope.ID && !slices.ContainsFunc(o.cuts, again) {
+				cuts = append(cuts, cut)
+			}
+		}
+	})
+	return cuts
 }
 
 // granting is a grant on its way into the graph.

@@ -83,6 +83,7 @@ func (s *Service) ReviewLateCut(ctx context.Context, req schema.LateCutReview) (
 	if err != nil {
 		return schema.ReviewedCut{}, err
 	}
+	s.awaitRecords(space, req.Waiting)
 	if level, _ := s.Catalog.LevelIn(catalog.RootOf(space)); level != authority.Admin {
 		return schema.ReviewedCut{}, schema.Errorf(schema.CodeForbidden, "only an admin of the space reviews late revocations").WithHint("`harborline who SPACE` lists them")
 	}
@@ -188,6 +189,7 @@ func (s *Service) Reissue(ctx context.Context, req schema.ReissueRequest) (schem
 	if err != nil {
 		return schema.Reissued{}, err
 	}
+	s.awaitRecords(space, schema.Waiting{})
 	out := schema.Reissued{Grants: []schema.Grant{}, Names: s.Names.In(space)}
 	notify := map[identity.PersonID]bool{}
 	if !req.DryRun {

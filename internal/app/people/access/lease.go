@@ -31,6 +31,7 @@ func (s *Service) SetLease(ctx context.Context, req schema.LeaseRequest) (schema
 	if err != nil {
 		return schema.Lease{}, err
 	}
+	s.awaitRecords(space, req.Waiting)
 	var record *authority.Record
 	if err := s.Ledger.Change(space, func(g *authority.Graph) (_ []*authority.Record, err error) {
 		record, err = g.SetLease(s.Device, lease)

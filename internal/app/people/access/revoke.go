@@ -140,7 +140,7 @@ func (s *Service) Revoke(ctx context.Context, req schema.RevokeRequest) (schema.
 }
 
 // awaitRecords waits while a space's records are on their way, as after a sleep, and reports whether this device can tell who has access.
-// A removal goes ahead in any case. A space without hosts has nobody who would know better.
+// Every command that changes what someone already has begins with it, and goes ahead in any case. A space without hosts has nobody who would know better.
 func (s *Service) awaitRecords(space authority.SpaceID, w schema.Waiting) (current bool) {
 	patience := min(cmp.Or(time.Duration(w.Timeout), awaitsync.JoinWait), awaitsync.JoinWait)
 	if w.NoWait {

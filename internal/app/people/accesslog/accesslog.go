@@ -258,10 +258,11 @@ func (s *Service) Readers(ctx context.Context, req schema.PastReadersRequest) (s
 	}
 	q, err := s.ask(ctx, req.Scope)
 	var groups []authority.ScopeID
+	var earlier []stay
 	scope, path, isDocument := strings.Cut(req.Scope, ":")
 	if err == nil && isDocument {
 		doc := schema.Doc{Scope: scope, Path: path}
-		if err = s.checkExisted(doc, req.Until); err == nil {
+		if earlier, err = s.earlierStays(doc, q.scope.Space, req); err == nil {
 			groups, err = s.GuestGroups(doc)
 		}
 	} else if err == nil {
@@ -273,6 +274,9 @@ func (s *Service) Readers(ctx context.Context, req schema.PastReadersRequest) (s
 	from, until := req.From.Unix(), max(req.Until.Unix(), req.From.Unix()+1)
 	team, certain, err := q.line.readers([]authority.ScopeID{q.scope.ID}, from, until)
 	past := schema.PastReaders{Access: apitypes.Access(team, q.names), Certain: certain, Freshness: q.fresh}
+	if err == nil {
+		err = q.addReadersBeforeMoves(&past, earlier, from)
+	}
 	if err != nil || len(groups) == 0 {
 		return past, err
 	}
@@ -286,14 +290,4 @@ func (s *Service) Readers(ctx context.Context, req schema.PastReadersRequest) (s
 		}
 	}
 	return past, err
-}
-
-// checkExisted refuses to answer for a document that came into its scope later. Other people may have read it before.
-func (s *Service) checkExisted(doc schema.Doc, by time.Time) error {
-	versions, err := s.History(doc)
-	if err != nil || slices.ContainsFunc(versions, func(v schema.Version) bool { return v.Scope == versions[0].Scope && !v.Time.After(by) }) {
-		return err
-	}
-	return schema.Errorf(schema.CodeNotFound, "the document was not in %s then", doc.Scope).
-		WithHint("`harborline log` shows when it came; if it was moved here, ask about the scope that it came from")
 }

@@ -261,10 +261,12 @@ func (s *Service) enact(ctx context.Context, p proposal, w schema.Waiting) (sche
 			return nil, nil
 		}
 		all, err := g.Enact(s.Device, p.record, p.approvals, p.cards)
-		if err == nil {
-			succession = all[0]
+		if err != nil {
+			return nil, err
 		}
-		return all, err
+		succession = all[0]
+		carried, err := g.CarryOver(s.Device, all)
+		return append(all, carried...), err
 	})
 	if apitypes.Failed(unfinished) {
 		return schema.OwnerChange{}, unfinished
