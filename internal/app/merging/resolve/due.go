@@ -80,23 +80,29 @@ func (s Settler) SideBySide(ctx context.Context, current vault.Entry) (bool, err
 
 // needsJoin reports whether some heads are joined unasked, even if that takes a conflict copy.
 func (s Settler) needsJoin(ctx context.Context, about subject, heads []item.ID, current item.ID) (bool, error) {
-	if s.fromEditor(about, heads) || s.baseIsGone(ctx, about, heads, current) {
+	if s.fromEditor(about, heads) || s.haveOtherPaths(about, heads) || s.baseIsGone(ctx, about, heads, current) {
 		return true, nil
 	}
 	return s.joiner(ctx, about.scope, about.resource).crossesCut(heads)
 }
 
-// mayMerge reports whether some heads are merged unasked, if that takes no conflict copy: they are all whole files, or have different paths.
+// mayMerge reports whether some heads are merged unasked, if that takes no conflict copy: they are all whole files.
 func (s Settler) mayMerge(about subject, heads []item.ID) bool {
-	paths, files := map[string]bool{}, 0
+	return !slices.ContainsFunc(heads, func(head item.ID) bool {
+		entry, err := s.Vault.Stat(about.scope, about.resource, head)
+		return err != nil || entry.Deleted || !entry.Marks.Has(document.Mergeable)
+	})
+}
+
+// haveOtherPaths reports whether some heads differ in their paths. Side by side, the one that is shown could undo the other's rename.
+func (s Settler) haveOtherPaths(about subject, heads []item.ID) bool {
+	paths := map[string]bool{}
 	for _, head := range heads {
 		if entry, err := s.Vault.Stat(about.scope, about.resource, head); err == nil && !entry.Deleted {
-			if paths[entry.Path] = true; entry.Marks.Has(document.Mergeable) {
-				files++
-			}
+			paths[entry.Path] = true
 		}
 	}
-	return len(paths) > 1 || files == len(heads)
+	return len(paths) > 1
 }
 
 // baseIsGone reports whether the version from which some heads went apart has been removed. Nobody can merge

@@ -87,7 +87,7 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 
 // join returns what versions come to, and those whose content is not part of it.
 //
-//  1. Each side's change of name or mode is kept. If both changed it, the later save's is.
+//  1. Each side's change of name or mode is kept. If both changed one part of it, [MergePaths] mostly keeps the later save's.
 //  2. Prose merges as prose.go says. A side that loses a passage is a loser. Other texts merge if [merge.Files] can merge them.
 //  3. Otherwise one wins whole, as [claim.beats] says, or else the later save, and the other is a loser.
 //  4. If their base has been erased or thinned, no texts merge, and the side that removed it wins and asks. A mere rename is still kept.
@@ -255,9 +255,7 @@ func noBase() *draft { return &draft{Entry: vault.Entry{Deleted: true}} }
 
 // takeName applies rule 1.
 func (d *draft) takeName(base, next *draft) {
-	if d.Path == base.Path {
-		d.Path = next.Path
-	}
+	d.Path = MergePaths(base.Path, d.Path, next.Path)
 	if d.Mode == base.Mode {
 		d.Mode = next.Mode
 	}
