@@ -4,15 +4,21 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
-	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"harborline/internal/app/merging/leftovers"
+	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 )
 
 // A copy can reach the disk before its move does. So what is about to be moved is stored first, and the next start looks for those copies.
+
+// recheckRightEvery is how often a plan that waits for its scope asks whether this device may still write there.
+const recheckRightEvery = time.Minute
 
 // Plan is a move whose copy may or may not have been made.
 type Plan struct {
@@ -67,25 +73,70 @@ func (s Service) Announce(ctx context.Context, plans ...Plan) (done func(), _ er
 	}, s.store(ctx)
 }
 
-// resume opens the moves that the last run planned and made copies for.
+// resume opens the moves that the last run planned and made copies for. A copy can also reach a host before it reaches this disk.
+// So a plan without one is kept until the scope that it was for has caught up.
 func (s Service) resume(ctx context.Context) {
-	o := s.Open
-	o.mu.Lock()
-	left := slices.Collect(maps.Values(o.left))
-	o.mu.Unlock()
-	begun := map[vault.Scope]map[string][]begunDocument{}
-	for _, p := range left {
-		if begun[p.To] == nil {
-			begun[p.To] = s.begunIn(p.To)
+	started, byScope := time.Now(), map[vault.Scope][]Plan{}
+	s.Open.mu.Lock()
+	for _, p := range s.Open.left {
+		byScope[p.To] = append(byScope[p.To], p)
+	}
+	s.Open.mu.Unlock()
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	for to, plans := range byScope {
+		if plans = s.openCarriedOut(ctx, to, plans, time.Time{}); len(plans) == 0 {
+			continue
 		}
-		m, found := s.carriedOut(ctx, p, begun[p.To][p.Path])
-		if ctx.Err() != nil {
+		waiting.Go(func() {
+			if s.awaitCopies(ctx, to); ctx.Err() == nil {
+				s.dropPlans(ctx, s.openCarriedOut(ctx, to, plans, started))
+			}
+		})
+	}
+}
+
+// awaitCopies waits until this device has all that it may have written to a scope, or can get no more of it.
+func (s Service) awaitCopies(ctx context.Context, to vault.Scope) {
+	node := s.Settler.Node
+	for ctx.Err() == nil && !node.Freshness(to.Space, to.ID).State.Current() && !IsAlone(node, s.Settler.Device, to) {
+		writes := false
+		_ = node.Graph(to.Space, func(g *authority.Graph) { writes = g.DeviceLevel(s.Settler.Device, to.ID) >= authority.Write }) // In an unknown space it may not.
+		if !writes {
 			return
 		}
-		o.edit(func(moves map[item.ResourceID]Move) {
-			delete(o.left, p.From.Resource)
-			if _, open := moves[p.From.Resource]; found && !open {
-				moves[p.From.Resource], o.unlinked = m, append(o.unlinked, m)
+		bounded, cancel := context.WithTimeout(ctx, recheckRightEvery)
+		node.AwaitFreshness(bounded, to.Space, to.ID, func(r freshness.Report) bool { return r.State.Current() })
+		cancel()
+	}
+}
+
+// openCarriedOut opens the moves of those plans whose copies are here, and returns the others. With a time, only copies from before it count.
+func (s Service) openCarriedOut(ctx context.Context, to vault.Scope, plans []Plan, before time.Time) (rest []Plan) {
+	begun := s.begunIn(to)
+	for _, p := range plans {
+		candidates := slices.DeleteFunc(slices.Clone(begun[p.Path]), func(doc begunDocument) bool { return !before.IsZero() && doc.first.Written.After(before) })
+		m, found := s.carriedOut(ctx, p, candidates)
+		if !found || ctx.Err() != nil {
+			rest = append(rest, p)
+			continue
+		}
+		s.Open.edit(func(moves map[item.ResourceID]Move) {
+			delete(s.Open.left, p.From.Resource)
+			if _, open := moves[p.From.Resource]; !open {
+				moves[p.From.Resource], s.Open.unlinked = m, append(s.Open.unlinked, m)
+			}
+		})
+	}
+	return rest
+}
+
+// dropPlans forgets those of the last run that made no copy, unless the search was cut short.
+func (s Service) dropPlans(ctx context.Context, plans []Plan) {
+	if ctx.Err() == nil {
+		s.Open.edit(func(map[item.ResourceID]Move) {
+			for _, p := range plans {
+				delete(s.Open.left, p.From.Resource)
 			}
 		})
 	}
