@@ -372,7 +372,8 @@ func (a addition) returns(i int, old tally, names map[string]bool, byChance func
 	return (a.file.names[word] || names[word]) && a.cut.words[word]+a.over.words[word] == 0
 }
 
-// returnedFrom quotes the first words that were taken out of an older text and that the file has again, or returns "".
+// returnedFrom quotes words that were taken out of an older text and that the file has again, or returns "".
+// It picks those that tell most: the first run with a name, or else the longest.
 func (a addition) returnedFrom(older text) string {
 	old := older.count(a.has)
 	aligned := sync.OnceValue(func() alignment {
@@ -381,15 +382,21 @@ func (a addition) returnedFrom(older text) string {
 		return all
 	})
 	byChance := func(middle int) bool { return aligned().byChance(middle) }
-	var quoted []string
-	for i := 0; i < len(a.file.words) && len(quoted) < maxQuoted; i++ {
-		if a.returns(i, old, older.names, byChance) {
-			quoted = append(quoted, a.file.words[i])
-		} else if len(quoted) > 0 {
-			break
+	var longest string
+	for end := 0; end < len(a.file.words); end++ {
+		start := end
+		for end < len(a.file.words) && a.returns(end, old, older.names, byChance) {
+			end++
+		}
+		run := a.file.words[start:end]
+		if name := slices.IndexFunc(run, func(word string) bool { return a.file.names[word] || older.names[word] }); name >= 0 {
+			run = run[max(0, min(name, len(run)-maxQuoted)):]
+			return strings.Join(run[:min(len(run), maxQuoted)], " ")
+		} else if quoted := strings.Join(run[:min(len(run), maxQuoted)], " "); len(quoted) > len(longest) {
+			longest = quoted
 		}
 	}
-	return strings.Join(quoted, " ")
+	return longest
 }
 
 // excuse takes what an older text had for never having been taken out.
