@@ -5,6 +5,7 @@ import (
 
 	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/app/merging/revival"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
@@ -34,15 +35,29 @@ func (c cuts) with(more []revival.Run, erasures int) cuts {
 	return c
 }
 
-// askOfCuts compares an edit with them. With own, the user saved the file last, so only an erasure counts.
-func (f *folder) askOfCuts(u *upload, file *revival.File, edit revival.Edit, own bool) *revival.Question {
+// cutsOf returns those that a document had in the folder of its scope.
+func (f *folder) cutsOf(doc vault.Doc) cuts {
+	holder := f
+	for _, other := range f.neighbours() {
+		if other.scope == doc.Scope {
+			holder = other
+		}
+	}
+	if r := holder.index.lookup(outlined, doc.Resource); r != nil {
+		return r.Outlines.Cuts
+	}
+	return cuts{}
+}
+
+// askOfCuts compares an edit with those of its document, or of what that was before a move. With own, the user saved the file last, so only an erasure counts.
+func (f *folder) askOfCuts(u *upload, file *revival.File, edit revival.Edit, of vault.Doc, own bool) *revival.Question {
 	scope := f.revival()
-	all := f.index.outlinesOf(edit.Resource).Cuts.with(nil, scope.Erasures(edit.Resource))
+	all := f.cutsOf(of).with(nil, f.revivalIn(of.Scope).Erasures(of.Resource))
 	gone, reason := all.Runs[:all.Erased], revival.MayBeErased
 	if !own && len(all.Runs) > all.Erased && f.hasGap(edit.Resource) {
 		gone, reason = all.Runs, revival.Unreadable
 	}
-	if len(gone) == 0 || !all.Dropped && !file.HasAgain(f.ctx, gone, f.shapeOf(u.was)()) || scope.AskErased(f.ctx, file, edit) == nil {
+	if len(gone) == 0 || (!all.Dropped || of.Resource != edit.Resource) && !file.HasAgain(f.ctx, gone, f.shapeOf(u.was)()) || scope.AskErased(f.ctx, file, edit) == nil {
 		return nil
 	}
 	return &revival.Question{Reason: reason, Resource: edit.Resource}

@@ -22,7 +22,7 @@ func (f *folder) pushDeletions() error {
 		case r == nil:
 			delete(f.missing, k)
 		case f.moving.has(k) || !f.caughtUp || f.isHeldAway(k):
-		case time.Now().Before(at) && !r.Doubted:
+		case f.graceLasts(at) && !r.Doubted:
 			f.wakeAt(at)
 		default:
 			b.offer(rank{edit, r.Name}, 0, &task{name: r.Name})
@@ -104,13 +104,13 @@ func (f *folder) hiddenFiles() hidden {
 // pushDeletion deletes a missing file's document, unless the file was held or may be on its way to another folder.
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
-	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write {
-		switch seen, mayBeDrag := f.hasSeen(r, doc), len(f.neighbours()) > 0; {
-		case mayBeDrag && seen:
+	if !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write {
+		switch mayBeDrag := len(f.neighbours()) > 0; {
+		case mayBeDrag && doc != nil && f.hasSeen(r, doc):
 			f.intendToEnd(r, doc.version)
 		case mayBeDrag:
 			f.intendToEnd(r, r.Version)
-		case r.Held == nil:
+		case doc != nil && r.Held == nil:
 			if err := f.end(r, doc); err != nil {
 				return err
 			}

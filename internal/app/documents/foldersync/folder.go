@@ -70,6 +70,8 @@ type folder struct {
 	// toOutline are the records of files that went in this pass, before their outlines could be taken.
 	toOutline []*record
 	shapes    revival.Reader
+	// originals is good for one batch of uploads.
+	originals func() movedFrom
 	// justGone are the files whose deletions it has lately dealt with.
 	justGone []goneFile
 	// copied are the documents that another folder has just made copies of.

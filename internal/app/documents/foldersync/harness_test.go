@@ -1,6 +1,7 @@
 package foldersync_test
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/app/documents/foldersync"
@@ -25,6 +27,8 @@ type desk struct {
 	t         *testing.T
 	dir       string
 	intercept *atomic.Pointer[func(foldersync.Op, string) error]
+	// stoppedAt is what its folders' grace clock says, while that is stopped.
+	stoppedAt *atomic.Pointer[time.Time]
 }
 
 // newsroom is a host, and a space "news" that Ann owns.
@@ -75,8 +79,17 @@ func (n *newsroom) device(name string, foldNames bool) *desk {
 		}
 		return nil
 	}}
+	d.stoppedAt = new(atomic.Pointer[time.Time])
+	d.Config.Folders.GraceClock = func() time.Time { return *cmp.Or(d.stoppedAt.Load(), new(time.Now())) }
 	d.Start()
 	return d
+}
+
+// within has some steps take a given time by the folder's clock, however slow the machine is.
+func (d *desk) within(limit time.Duration, steps func()) {
+	d.stoppedAt.Store(new(time.Now().Add(limit)))
+	defer d.stoppedAt.Store(nil)
+	steps()
 }
 
 // member returns a device with a level on the space, and no folder yet.

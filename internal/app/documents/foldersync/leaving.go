@@ -65,14 +65,16 @@ func (f *folder) endLeaving() error {
 		doc := f.catalog.docs[r.Resource]
 		if _, unknown := f.unread[r.Resource]; unknown {
 			continue
-		} else if doc == nil && !f.wasMovedByAnother(r.Resource) || f.level < authority.Write || f.index.byResource[r.Resource] != nil {
+		} else if doc == nil && !f.crossedItsEnd(r, others) || f.level < authority.Write || f.index.byResource[r.Resource] != nil {
 			over = append(over, r)
 		} else if m, found := f.moveOf(r.Resource, r.Version, others); found {
 			if begun, over = append(begun, m), append(over, r); f.OnMove(m.From, m.To) {
 				f.withdrawn[r.Name] = time.Now()
 			}
 		} else if doc == nil {
-			over = append(over, r)
+			if complete && !isIncoming(r, answers) {
+				over = append(over, r)
+			}
 		} else if complete && !f.isOnItsWay(r, answers, others) {
 			if gone, wasHeld := f.holdGoneAt(r, others); wasHeld && !f.haveReadNewFiles(gone) { // It may be on its way back, or onward.
 				continue
@@ -95,6 +97,7 @@ func (f *folder) endLeaving() error {
 	for _, r := range over {
 		f.index.forget(r)
 		f.queue(r.Resource)
+		f.scrubbed = f.scrubbed && !f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, r.Resource)
 	}
 	if f.copied = nil; len(over) < len(waiting) {
 		f.unanswered = !complete
@@ -103,16 +106,29 @@ func (f *folder) endLeaving() error {
 	return nil
 }
 
-// wasMovedByAnother reports whether a colleague's move has ended a document. A drag of its file is then a rival move, though this device stopped before it could begin that.
-func (f *folder) wasMovedByAnother(resource item.ResourceID) bool {
-	now, err := f.vault().Stat(f.scope, resource, item.ID{})
-	return err == nil && now.Action == document.MovedAway && now.Author != f.device()
+// crossedItsEnd reports whether another device has moved, deleted or erased a document, and its file may have been dragged without
+// knowing of that. The drag is then a move all the same, so that it meets that end as any other move would.
+func (f *folder) crossedItsEnd(r *record, others []*folder) bool {
+	now, err := f.vault().Stat(f.scope, r.Resource, item.ID{})
+	if err == nil && now.Deleted && now.Author != f.device() && now.Action == document.MovedAway {
+		return true
+	}
+	ended := err == nil && now.Deleted && now.Author != f.device() || f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, r.Resource)
+	return ended && !slices.ContainsFunc(others, func(other *folder) bool {
+		a := other.index.arrivalOf(r.Resource)
+		return a != nil && a.Despite
+	})
+}
+
+// isIncoming reports whether another folder may be about to send the file of a leaving record.
+func isIncoming(r *record, answers []*incoming) bool {
+	file, _ := r.lastSeen()
+	return slices.ContainsFunc(answers, func(in *incoming) bool { return in.mayHave(file) })
 }
 
 // isOnItsWay is rule 2.
 func (f *folder) isOnItsWay(r *record, answers []*incoming, others []*folder) bool {
-	file, _ := r.lastSeen()
-	return slices.ContainsFunc(answers, func(in *incoming) bool { return in.mayHave(file) }) ||
+	return isIncoming(r, answers) ||
 		slices.ContainsFunc(others, func(other *folder) bool {
 			if other.index.holds(r, f.scope) { // first, since the hold ends only after the arrival
 				return true

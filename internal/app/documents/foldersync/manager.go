@@ -41,6 +41,8 @@ type Options struct {
 	// Intercept, if set, is called before each step of I/O in a folder, from any
 	// goroutine. An error that it returns is the step's.
 	Intercept func(op Op, name string) error
+	// GraceClock, if set, is the clock by which the grace of a missing or renamed file runs out.
+	GraceClock func() time.Time
 	// FoldNames takes names that differ only in case or Unicode form for the same.
 	FoldNames bool
 	// Room, if set, gives the free bytes of the folder's drive.

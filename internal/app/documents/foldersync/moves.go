@@ -57,7 +57,7 @@ func (f *folder) followMoves() error {
 			last = m.to.since
 		}
 	}
-	if at := await.Earliest(last.Add(grace), first.Add(maxWait)); time.Now().Before(at) || !f.caughtUp {
+	if at := await.Earliest(last.Add(grace), first.Add(maxWait)); f.graceLasts(at) || !f.caughtUp {
 		for k, m := range s.targets {
 			f.moving.add(k)
 			f.moving.add(f.Naming.key(m.from.Name))

@@ -86,11 +86,11 @@ func (f *folder) settleDropped(r *record) {
 	f.index.put(answered)
 }
 
-// takeBackDropped undoes that save, and no later one: the text that it replaced becomes its child, and is merged with the others.
+// takeBackDropped undoes that save, and no later one.
 func (f *folder) takeBackDropped(r *record) error {
 	for _, v := range f.node().Reader.History(f.scope.Space, r.Resource) {
 		if v.Author == f.device() && slices.Equal(v.Parents, []item.ID{r.Dropped}) {
-			if err := f.restoreOver(r.Resource, v.ID, r.Dropped); err != nil && !errors.Is(err, vault.ErrNotFound) {
+			if err := f.takeBackSave(r.Resource, v.ID, r.Dropped); err != nil && !errors.Is(err, vault.ErrNotFound) {
 				return err
 			}
 			break

@@ -11,9 +11,11 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline/internal/app/merging/ancestry"
+	"harborline/internal/app/merging/resolve"
 	"harborline/internal/app/merging/revival"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
@@ -42,6 +44,8 @@ type upload struct {
 	// was is the file's record, and renamed is set if its document is to have a new name.
 	was     *record
 	renamed bool
+	// despite is what [folder.mayBringBack] said when it was about to be sent.
+	despite bool
 	// cameBack is set if it has just come back from another folder.
 	cameBack bool
 	// madeFrom is set if its record's version has been thinned away, to the nearest ancestor that is left.
@@ -94,6 +98,7 @@ func (f *folder) push() error {
 	if len(batch) == 0 {
 		return nil
 	}
+	f.originals = sync.OnceValue(f.findOriginals)
 	f.awaitSiblings(batch)
 	each(f.disk, batch, false, f.take)
 	f.takeBackDragged(batch)
@@ -315,6 +320,10 @@ func (f *folder) replacement(u *upload) (now vault.Entry, replaced bool) {
 // for those who were let in since. The file stays the version that it was, and is brought up to date like any other.
 func (f *folder) amendReplacement(ctx context.Context, u *upload, w vault.Write, now vault.Entry) error {
 	u.resource, u.version = u.was.Resource, u.was.Version
+	if w.Path != "" {
+		before, _ := f.vault().Stat(f.scope, u.resource, u.parent()) // One that is gone has no path.
+		w.Path = resolve.MergePaths(before.Path, w.Path, now.Path)
+	}
 	if now.Deleted || cmp.Or(w.Path, now.Path) == now.Path && cmp.Or(w.Mode, now.Mode) == now.Mode {
 		return nil
 	}
@@ -394,6 +403,7 @@ func (f *folder) pushed(u *upload) {
 		r.Asked = u.was.Asked
 	}
 	f.inherit(&r, u.was, u.wrote != nil && (u.was == nil || u.was.Sum != u.sum))
+	f.inheritFromBeforeMove(&r, u)
 	if u.was != nil && u.was.Doubted && u.wrote == nil && u.was.Sum != u.sum && u.was.Placing != u.sum {
 		f.gaveWay[u.name] = time.Now()
 	}

@@ -51,12 +51,12 @@ func (f *folder) question(batch []*upload) {
 			lately = append(lately, other.replaced.list()...)
 		}
 	}
-	erasedAt, moves := f.erasedByLength(batch), sync.OnceValue(f.findOriginals)
+	erasedAt := f.erasedByLength(batch)
 	synced := sync.OnceValue(func() set[sum] { return f.index.syncedAmong(batch) })
 	each(f.disk, batch, false, func(u *upload, in dir, base string) (err error) {
 		file := f.fileOf(u, in, base, &err)
 		if u.asked == nil && u.was != nil {
-			u.asked = f.askOfEdit(u, file, moves)
+			u.asked = f.askOfEdit(u, file)
 		}
 		if u.asked == nil {
 			u.asked = f.askOfOthers(u, file, lately, synced)
@@ -100,7 +100,7 @@ func (f *folder) fileOf(u *upload, in dir, base string, err *error) *revival.Fil
 }
 
 // askOfEdit compares a file with the past of its own document.
-func (f *folder) askOfEdit(u *upload, file *revival.File, moves func() movedFrom) *revival.Question {
+func (f *folder) askOfEdit(u *upload, file *revival.File) *revival.Question {
 	was, scope := u.was, f.revival()
 	edit := revival.Edit{Resource: was.Resource, Over: u.parent(), Cut: u.parent()}
 	suspect := u.doubtful || slices.Contains(u.suspects, was.Resource)
@@ -117,14 +117,14 @@ func (f *folder) askOfEdit(u *upload, file *revival.File, moves func() movedFrom
 	}
 	if q := scope.Ask(f.ctx, file, edit); q != nil {
 		return q
-	} else if q := f.askOfMoves(file, edit, moves); q != nil {
+	} else if q := f.askOfMoves(u, file, edit); q != nil {
 		return q
 	} else if q := f.askOfFormerFiles(u, file, edit); q != nil {
 		return q
 	} else if erasures := scope.Erasures(was.Resource); !own && (erasures > was.Erasures || erasures > 0 && suspect) {
 		return scope.AskErased(f.ctx, file, edit)
 	}
-	return f.askOfCuts(u, file, edit, own)
+	return f.askOfCuts(u, file, edit, vault.Doc{Scope: f.scope, Resource: was.Resource}, own)
 }
 
 // askOfOthers compares a file with the other documents that it may have been made from: those of the held files that it is like,
@@ -219,7 +219,7 @@ func (l *latest) list() []item.ResourceID {
 // inherit gives a file's new record what the question needs of its old one, which may be nil. With saved, the user has written the file.
 func (f *folder) inherit(r, was *record, saved bool) {
 	if was != nil {
-		r.Unread, r.Dropped = cmp.Or(r.Unread, was.Unread), cmp.Or(r.Dropped, was.Dropped)
+		r.Unread, r.Dropped, r.FormerErasures = cmp.Or(r.Unread, was.Unread), cmp.Or(r.Dropped, was.Dropped), was.FormerErasures
 	}
 	switch {
 	case saved:

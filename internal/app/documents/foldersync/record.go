@@ -71,6 +71,8 @@ type record struct {
 	Outdated bool `cbor:"35,keyasint,omitzero"`
 	// Succession is set in the records of a vanished file and of a successor.
 	Succession *succession `cbor:"36,keyasint,omitzero"`
+	// FormerErasures is like Erasures, for the places that its document has moved from.
+	FormerErasures int `cbor:"38,keyasint,omitzero"`
 	// Held is set if the file was held when it was last read.
 	Held *heldFile `cbor:"37,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.

@@ -97,6 +97,14 @@ func (f *folder) restAt(since time.Time) time.Time {
 	return await.Earliest(last.Add(grace), since.Add(maxWait))
 }
 
+// graceLasts reports whether a time that [folder.restAt] has given is yet to come.
+func (f *folder) graceLasts(until time.Time) bool {
+	if f.GraceClock != nil {
+		return f.GraceClock().Before(until)
+	}
+	return time.Now().Before(until)
+}
+
 // forgetNews drops what is too old to be listed.
 func (f *folder) forgetNews() {
 	for _, news := range []map[string]time.Time{f.gaveWay, f.withdrawn} {

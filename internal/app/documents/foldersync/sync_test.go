@@ -138,17 +138,21 @@ func TestSavingByWriteDeleteAndRenameMakesOneVersion(t *testing.T) {
 		},
 	} {
 		text := fmt.Sprint("text ", i)
-		save(text)
-		settle(files{"a.txt": text}, ann, bob)
+		bob.within(100*time.Millisecond, func() {
+			save(text)
+			settle(files{"a.txt": text}, ann, bob)
+		})
 		ann.wantVersions("a.txt", i+2)
 	}
 	ann.wantDocuments("a.txt")
 
 	// A backup under an ordinary name is a document of its own.
-	bob.rename("a.txt", "a.bak")
-	time.Sleep(150 * time.Millisecond)
-	bob.save(files{"a.txt": "last"})
-	settle(files{"a.txt": "last", "a.bak": "text 2"}, ann, bob)
+	bob.within(150*time.Millisecond, func() {
+		bob.rename("a.txt", "a.bak")
+		time.Sleep(150 * time.Millisecond)
+		bob.save(files{"a.txt": "last"})
+		settle(files{"a.txt": "last", "a.bak": "text 2"}, ann, bob)
+	})
 	if ann.stat("a.txt").Resource != resource {
 		t.Error("a save made a new document")
 	}

@@ -12,7 +12,6 @@ import (
 	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/app/merging/revival"
 	"harborline/internal/authority"
-	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -137,7 +136,10 @@ func (f *folder) reviewUndone() error {
 		if oldest <= r.Undid.Written || f.mayBeCheckedOut() {
 			f.askAbout(r, sentBeforeMarker)
 			continue
-		} else if err := f.putBack(r); err != nil && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrMoved) { // It may have been erased.
+		} else if err := f.putBack(r); errors.Is(err, errChangedApart) {
+			f.askAbout(r, sentBeforeMarker)
+			continue
+		} else if err != nil && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrMoved) { // It may have been erased.
 			return err
 		}
 		mended := *r
@@ -165,19 +167,10 @@ func (f *folder) putBack(r *record) (err error) {
 	if r.Undid.Version == (item.ID{}) {
 		_, err = f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{r.Version})
 	} else {
-		err = f.restoreOver(r.Resource, r.Version, r.Undid.Version)
+		err = f.takeBackSave(r.Resource, r.Version, r.Undid.Version)
 	}
 	if err == nil {
 		f.written, f.gaveWay[r.Name] = append(f.written, r.Resource), time.Now()
-	}
-	return err
-}
-
-// restoreOver writes an earlier version's text as the child of another.
-func (f *folder) restoreOver(resource item.ResourceID, parent, earlier item.ID) error {
-	content, err := f.vault().Open(f.scope, resource, earlier)
-	if err == nil {
-		_, err = f.vault().Put(f.ctx, f.scope, vault.Write{Resource: resource, Parents: []item.ID{parent}, Time: content.Entry.Time, Action: document.Restored}, content)
 	}
 	return err
 }

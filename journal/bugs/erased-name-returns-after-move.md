@@ -1,0 +1,13 @@
+# A stale save brought back an erased name after a move
+
+**Found by** a model tester (F4).
+
+**How it showed.** A name was taken out and its version erased. The story then moved to another synced folder, where an old editor's save was sent with no question.
+
+**Cause.** The two checks that stand in for an erased version, the lengths of the cut sentences and the count of erasures, looked only at the new document.
+
+**Fix.** Both are also put to each place that the document has moved from, where this device had its file (`foldersync/aftermove.go`). A drag carries the count along, since it is no save.
+
+**Test.** `TestAStaleSaveBringsBackNothingThatWasErasedBeforeAMove`.
+
+**Cost.** One more field in the index. After a colleague moves a story that has had an erasure, the first save that adds words is asked about, even if the user had answered for that erasure before.
