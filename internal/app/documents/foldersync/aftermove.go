@@ -54,9 +54,9 @@ func (f *folder) formerPlaces(resource item.ResourceID) (places []formerPlace, b
 			}
 		}
 	}
-	origin, _ := f.vault().Origin(first) // It has just been read.
+	origin, err := f.vault().Origin(first) // A failure stops the pass from writing.
 	for _, other := range f.neighbours() {
-		if origin != (item.ResourceID{}) && !done.has(origin) && other.node().Eraser.WasErased(other.scope.Space, other.scope.ID, origin) {
+		if err == nil && origin != (item.ResourceID{}) && !done.has(origin) && other.node().Eraser.WasErased(other.scope.Space, other.scope.ID, origin) {
 			places = append(places, formerPlace{Doc: vault.Doc{Scope: other.scope, Resource: origin}})
 		}
 	}

@@ -321,7 +321,10 @@ func (f *folder) replacement(u *upload) (now vault.Entry, replaced bool) {
 func (f *folder) amendReplacement(ctx context.Context, u *upload, w vault.Write, now vault.Entry) error {
 	u.resource, u.version = u.was.Resource, u.was.Version
 	if w.Path != "" {
-		before, _ := f.vault().Stat(f.scope, u.resource, u.parent()) // One that is gone has no path.
+		before, err := f.vault().Stat(f.scope, u.resource, u.parent()) // One that is gone has no path.
+		if vault.Unknown(err) {
+			return err
+		}
 		w.Path = resolve.MergePaths(before.Path, w.Path, now.Path)
 	}
 	if now.Deleted || cmp.Or(w.Path, now.Path) == now.Path && cmp.Or(w.Mode, now.Mode) == now.Mode {
