@@ -48,6 +48,8 @@ type alteration struct {
 	by   *revision
 	// within is the move of that side in whose passage it is, or nil.
 	within *move
+	// follows is the other side's move that it goes with, though it is not inside that, or nil.
+	follows *move
 	// now is the stretch of the side that has taken its place.
 	now stretch
 	// void is set if it is not applied, held if what it typed is left out, and clashed if it touches one of the other side's.

@@ -67,6 +67,8 @@ func smaller(x, y *move) *move {
 func (r *arranger) ownerOf(a *alteration) (owner *move) {
 	if !a.inserts() {
 		return r.owner[a.start]
+	} else if a.follows != nil {
+		return a.follows
 	} else if a.within != nil && !a.within.undone {
 		owner = a.within
 	}

@@ -114,6 +114,7 @@ func (m *merger) run(withMoves bool) bool {
 		}
 	}
 	m.undoTornMoves()
+	m.placeAddedSentences()
 	for _, id := range m.Hold {
 		if id >= 0 && id < len(m.all) {
 			m.all[id].held, m.lost[m.all[id].by.side] = true, true

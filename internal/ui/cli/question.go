@@ -31,7 +31,7 @@ func (l questionListCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 				e.say("  It is kept from new readers, since it has words that a colleague took out, or names that may stand for them%s", words)
 			}
 			for _, sentence := range q.Sentences {
-				e.say("  Two people changed this: %q", sentence)
+				e.say("  Two people changed this, or what it stands under or cites: %q", sentence)
 			}
 		}
 		if len(questions) == 0 {
