@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +81,33 @@ func TestAPlainWordIsPastedOnlyWithMoreOfItsSentence(t *testing.T) {
 	} {
 		if got := GainOf(text).Brings(settings); len(got) > 0 != brings {
 			t.Errorf("%q brings %q", text, got)
+		}
+	}
+}
+
+func TestNoClashKeepsANameThatEitherSideChanged(t *testing.T) {
+	base := strings.Fields("Marit said that the mayor Kari Nilsen of Bodo had paid Robin Quill in cash")
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 5))
+		edit := func(side string) []string {
+			edited := slices.Clone(base)
+			for range 1 + r.IntN(3) {
+				var with []string
+				for range r.IntN(4) {
+					with = append(with, fmt.Sprint([]string{"word", "Name"}[r.IntN(2)], side, r.IntN(100)))
+				}
+				at := r.IntN(len(edited))
+				edited = slices.Replace(edited, at, min(at+r.IntN(4), len(edited)), with...)
+			}
+			return edited
+		}
+		a, b := edit("a"), edit("b")
+		text := func(words []string) string { return strings.Join(words, " ") + ".\n" }
+		got := mergeProse(t, text(base), text(a), text(b), Options{Firm: seed%2 == 0})
+		for _, name := range []string{"Marit", "Kari", "Nilsen", "Bodo", "Robin", "Quill"} {
+			if (!slices.Contains(a, name) || !slices.Contains(b, name)) && strings.Contains(string(got.Text), name) {
+				t.Fatalf("seed %d: %q and %q give %q", seed, a, b, got.Text)
+			}
 		}
 	}
 }
