@@ -101,6 +101,8 @@ type (
 	NewMemberRequest = schema.NewMemberRequest
 	// NewMember is [schema.NewMember].
 	NewMember = schema.NewMember
+	// MemberBefore is [schema.MemberBefore].
+	MemberBefore = schema.MemberBefore
 	// ImportMembersRequest is [schema.ImportMembersRequest].
 	ImportMembersRequest = schema.ImportMembersRequest
 	// ImportedMembers is [schema.ImportedMembers].
@@ -137,4 +139,10 @@ const (
 	SuspensionProposed = schema.SuspensionProposed
 	SuspensionSigned   = schema.SuspensionSigned
 	SuspensionDone     = schema.SuspensionDone
+)
+
+// The values of [MemberBefore].
+const (
+	BeforeListed  = schema.BeforeListed
+	BeforeInvited = schema.BeforeInvited
 )

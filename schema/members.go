@@ -132,9 +132,20 @@ type NewMember struct {
 	// Person is set for someone who was listed by their card, and Link for someone who has to accept an invitation.
 	Person string `json:"person"`
 	Link   string `json:"link"`
+	// Before is set for a row of an import that has no card, if its name was listed or invited already. Nothing is changed for it.
+	Before MemberBefore `json:"before,omitempty"`
 	// Problem says why the person was left out of an import, or of some of its teams.
 	Problem string `json:"problem"`
 }
+
+// MemberBefore says what a name had before an import.
+type MemberBefore string
+
+// What it can have had.
+const (
+	BeforeListed  MemberBefore = "listed"  // it gets no link
+	BeforeInvited MemberBefore = "invited" // it gets the same link again
+)
 
 // ImportMembersRequest lists or invites everyone in a CSV file. Nothing is done if any row cannot be read.
 type ImportMembersRequest struct {
@@ -149,9 +160,9 @@ type ImportedMembers struct {
 	Members []NewMember `json:"members"`
 	// NewTeams are made, with this person as their lead.
 	NewTeams []string `json:"new_teams"`
-	// Invited counts the rows without a card.
+	// Invited counts the rows that get a link.
 	Invited int `json:"invited"`
-	// File is the same table with a column of links, if there are any. They are given once, and not kept.
+	// File is the same table with a column of links, if there are any. Importing it again gives the unused ones again.
 	File []byte `json:"file,omitempty"`
 }
 

@@ -57,5 +57,9 @@ type TeamChange struct {
 	People []TeamMember `json:"people"`
 	// Spaces names those, besides the team's own, that a change of members has reached.
 	Spaces []string `json:"spaces"`
-	Digest string   `json:"digest"`
+	// Unseen names those of them with closed groups, which a person who has left the team may still be in.
+	Unseen []string `json:"unseen"`
+	// KeptOut are those of the team, as far as this device knows it, whom a grant leaves out because they were removed or given less by name.
+	KeptOut []TeamMember `json:"kept_out"`
+	Digest  string       `json:"digest"`
 }

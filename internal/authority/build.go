@@ -163,6 +163,9 @@ func (g *Graph) draftGrant(signer *identity.Device, t Terms) (Draft, error) {
 		return Draft{}, err
 	}
 	via, err := g.viaForGrant(e.person, on, t)
+	if err == nil {
+		err = g.checkLead(via, t)
+	}
 	if err != nil {
 		return Draft{}, err
 	}
@@ -204,7 +207,11 @@ func (g *Graph) viaForGrant(issuer *person, on *scope, t Terms) (*grant, error) 
 		return nil, forbidden("via is not a live grant of yours that allows this one")
 	}
 	// An earlier grant without history stays live once it is renewed, and would keep the history from the audience.
-	via, ok := chooseVia(issuer, func(x *grant) bool { return serves(x) && !x.noHistory })
+	// A lead's grant comes last, since what rests on it ends when its holder leaves the team.
+	via, ok := chooseVia(issuer, func(x *grant) bool { return serves(x) && !x.noHistory && !x.leads(x) })
+	if !ok {
+		via, ok = chooseVia(issuer, func(x *grant) bool { return serves(x) && !x.noHistory })
+	}
 	if !ok {
 		via, ok = chooseVia(issuer, serves)
 	}

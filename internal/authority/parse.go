@@ -64,7 +64,7 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindDevice:     {hasSpace | hasChain, hasSeen | hasTarget},
 	KindGroup:      {byMember | hasScope, hasSeen | hasVia | hasNonce},
 	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasNonce | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil | hasLearner | hasApprovals | hasNumber | hasBasis},
-	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList | hasApprovals | hasHeritable},
+	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList | hasApprovals | hasHeritable | hasBasis},
 	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList | hasHeritable | hasBasis},
 	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice | hasHeritable},
 	KindSetting:    {byMember, hasSeen | hasLease | hasRules},

@@ -129,10 +129,32 @@ func (g *Graph) Suspensions(id identity.PersonID) (last uint64) {
 	return last
 }
 
+// SuspensionRecords returns the records that have brought them in.
+func (g *Graph) SuspensionRecords(id identity.PersonID) (ids []RecordID) {
+	if p := g.people[id]; p != nil {
+		for _, c := range p.removes {
+			if c.record.Suspension() != nil {
+				ids = append(ids, c.record.id)
+			}
+		}
+	}
+	return ids
+}
+
 // Owes reports whether a person has a live grant that their suspension with some number would end.
+// An owner has none: cutting their grants would take nothing from them, and put out only those below.
 func (g *Graph) Owes(id identity.PersonID, number uint64) bool {
 	p := g.people[id]
-	return p != nil && slices.ContainsFunc(p.grants, func(x *grant) bool { return x.live() && x.yieldsTo(number) })
+	return p != nil && !p.owner() && slices.ContainsFunc(p.grants, func(x *grant) bool { return x.live() && x.yieldsTo(number) })
+}
+
+// OwesFromBeforeFollowing reports whether all those grants were made before the space last began to follow its list.
+// Such a grant has no number even if its person had been listed again by then.
+func (g *Graph) OwesFromBeforeFollowing(id identity.PersonID, number uint64) bool {
+	follows := g.latestOf(g.following, g.everything())
+	return !slices.ContainsFunc(g.grantsTo(Audience{Person: id}), func(x *grant) bool {
+		return x.live() && x.yieldsTo(number) && slices.ContainsFunc(follows, func(f *policy) bool { return g.pastOf(x.at).has(f.at) })
+	})
 }
 
 // Suspend returns the remove that brings in a suspension, of which [memberlist.List.Prove] has made a proof.
@@ -159,57 +181,4 @@ func (g *Graph) Suspend(signer *identity.Device, id identity.PersonID, proof []b
 		return nil, forbidden("a suspension by this device would end nothing")
 	}
 	return r, nil
-}
-
-// Fallout is what the suspensions of one person have cost others, and nobody has made good.
-type Fallout struct {
-	// Cut is the earliest record of the person's last suspension.
-	Cut    RecordID
-	Person identity.PersonID
-	// Lost are the grants that ended because they came through that person.
-	Lost []Grant
-}
-
-// Fallout lists that for each person whose suspension still costs someone else access.
-func (g *Graph) Fallout() (all []Fallout) {
-	first := map[identity.PersonID]*cut{}
-	for _, c := range g.cuts {
-		if s, had := c.record.Suspension(), first[c.record.Person()]; s != nil &&
-			(had == nil || s.Number > had.record.Suspension().Number || s.Number == had.record.Suspension().Number && g.compareCuts(c, had) < 0) {
-			first[s.Person] = c
-		}
-	}
-	for id, c := range first {
-		if lost := g.lostThrough(g.people[id], c); len(lost) > 0 {
-			all = append(all, Fallout{c.record.id, id, g.describeAll(lost)})
-		}
-	}
-	slices.SortFunc(all, func(a, b Fallout) int { return codec.CompareIDs(a.Cut, b.Cut) })
-	return all
-}
-
-// lostThrough returns the grants to others, below p's, that nothing but p's suspension ends, and that no later grant has replaced.
-func (g *Graph) lostThrough(p *person, suspension *cut) (lost []*grant) {
-	other := func(c *cut) bool {
-		return c.record.Suspension() == nil || *c.record.Suspension() != *suspension.record.Suspension()
-	}
-	replaced := func(x *grant) bool {
-		return slices.ContainsFunc(x.tally.grants, func(y *grant) bool {
-			return y.live() && y.terms().includes(x.terms()) || g.pastOf(y.at).has(suspension.at)
-		})
-	}
-	seen := map[*grant]bool{}
-	for todo := slices.Clone(p.grants); len(todo) > 0; todo = todo[1:] {
-		x := todo[0]
-		if seen[x] {
-			continue
-		}
-		if seen[x] = true; !x.live() && x.to != p && !slices.ContainsFunc(slices.Collect(g.killers(x)), other) && !replaced(x) {
-			lost = append(lost, x)
-		}
-		for child := x.child; child != nil; child = child.sibling {
-			todo = append(todo, child)
-		}
-	}
-	return lost
 }

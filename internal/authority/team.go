@@ -38,6 +38,9 @@ func (r *Record) Team() TeamID {
 	return r.extras().basis
 }
 
+// isTeamsOwn reports whether r is a revoke that is marked with its target's team: it ends a place in that, or the team's stay.
+func (r *Record) isTeamsOwn() bool { return r.kind == KindRevoke && r.extras().basis != [32]byte{} }
+
 func (x *grant) ofTeam() bool { return x.record.Team() != TeamID{} }
 
 // leads reports whether x is a lead's grant for the team and the scope of another (rule 23).
@@ -50,7 +53,7 @@ func mayMark(via *grant, team TeamID) bool {
 	return team == TeamID{} || via == nil || via.level == Admin || via.record.Team() == team
 }
 
-// teamBelow returns the children of x that stay when its holder goes, because they are their team's and not that person's.
+// teamBelow returns the children of x that stay when its holder is put out, because they are their team's and not that person's.
 // None stays with the last lead here, since nobody could then take the team's leavers out.
 func (g *Graph) teamBelow(x *grant) (ids []RecordID) {
 	led := x.leads(x) && slices.ContainsFunc(g.teams[x.record.Team()], func(y *grant) bool { return y.live() && y.to != x.to && y.leads(x) })
@@ -150,8 +153,11 @@ func (g *Graph) leadsOf(id identity.PersonID, team TeamID) (leads []*grant) {
 	return leads
 }
 
+// Leads reports whether a person has a live grant here as a team's lead.
+func (g *Graph) Leads(id identity.PersonID, team TeamID) bool { return len(g.leadsOf(id, team)) > 0 }
+
 // MissingPlaces returns the grants that a lead has yet to pass on. It leaves out any that would undo
-// what was taken from a person here since the team was let in.
+// what was taken from a person here.
 func (g *Graph) MissingPlaces(lead identity.PersonID, team TeamID, places []Place) (missing []Terms) {
 	for _, via := range g.leadsOf(lead, team) {
 		top := via
@@ -160,25 +166,19 @@ func (g *Graph) MissingPlaces(lead identity.PersonID, team TeamID, places []Plac
 		}
 		before := g.pastOf(top.at)
 		for _, place := range places {
-			if p := g.people[place.Person]; p == nil || g.lacks(p, place, via, before) {
-				missing = append(missing, Terms{
-					To: Audience{Person: place.Person}, Scope: via.scope.id, Level: via.level, CanShare: place.Lead,
-					Via: via.record.id, Nonce: place.ID, Team: team, Lifts: place.Lifts,
-				})
+			terms := Terms{
+				To: Audience{Person: place.Person}, Scope: via.scope.id, Level: via.level, CanShare: place.Lead,
+				Via: via.record.id, Nonce: place.ID, Team: team, Lifts: place.Lifts,
+			}
+			stands := func(x *grant) bool { // Or another lead has seen the place end.
+				return via.leads(x) && x.record.Nonce() == place.ID && (x.live() || x.revoke != nil && !before.has(x.at))
+			}
+			if p := g.people[place.Person]; p == nil || !slices.ContainsFunc(p.grants, stands) && !g.IsPutOut(terms) && g.Suspensions(p.id) <= place.Lifts {
+				missing = append(missing, terms)
 			}
 		}
 	}
 	return missing
-}
-
-func (g *Graph) lacks(p *person, place Place, via *grant, before view) bool {
-	stands := func(x *grant) bool {
-		return via.leads(x) && x.record.Nonce() == place.ID && (x.live() || x.revoke != nil && !before.has(x.at))
-	}
-	bars := func(c *cut) bool {
-		return c.record.Suspension() == nil && !before.has(c.at) && via.scope.within(c.scope)
-	}
-	return !slices.ContainsFunc(p.grants, stands) && !slices.ContainsFunc(p.removes, bars) && g.Suspensions(p.id) <= place.Lifts
 }
 
 // EndPlace returns a revoke of one of a team's grants whose place has ended, and nil if the signer may cut none.
@@ -195,13 +195,28 @@ func (g *Graph) EndPlace(signer *identity.Device, team TeamID, ended func(place 
 		} else if x.to == e.person {
 			own = x
 		} else if _, mayCut := viaForCut(e, x); mayCut {
-			return g.Revoke(signer, x.record.id, false)
+			return g.endPlace(signer, x)
 		}
 	}
 	if own == nil {
 		return nil, nil
 	}
-	return g.Revoke(signer, own.record.id, false)
+	return g.endPlace(signer, own)
+}
+
+// endPlace keeps the rest of the team, even with its last lead here. The admins are told of that: see [Graph.Leaderless].
+func (g *Graph) endPlace(signer *identity.Device, x *grant) (*Record, error) {
+	d, err := g.draftRevoke(signer, x.record.id, false)
+	if err != nil {
+		return nil, err
+	}
+	for child := x.child; child != nil; child = child.sibling {
+		if x.leads(child) && child.state != deadWithRest {
+			d.Keep = append(d.Keep, child.record.id)
+		}
+	}
+	d.Basis = optional(x.record.Team())
+	return d.Sign(signer)
 }
 
 // RemoveTeam cuts all of a team's grants on a scope and below, with all that came through them.
@@ -219,7 +234,7 @@ func (g *Graph) RemoveTeam(signer *identity.Device, team TeamID, from ScopeID) (
 		if err != nil {
 			return nil, err
 		}
-		d.Keep = nil
+		d.Keep, d.Basis = nil, optional(team)
 		b.add(d, signer)
 	}
 	if len(b.records) == 0 {

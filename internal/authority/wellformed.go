@@ -210,6 +210,9 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	if c.actor, err = g.authorityOf(r, l); err != nil {
 		return nil, err
 	}
+	if x := formAt[grant](g, l.target); r.isTeamsOwn() && (x == nil || x.record.Team() != r.extras().basis) { // Rule 23.
+		return nil, malformed("a marked revoke has the mark of its target")
+	}
 	if r.ByHosts() { // Rule 15.
 		if c.target = formAt[grant](g, l.target); c.target == nil || c.target.level != Hold {
 			return nil, malformed("the hosts revoke only hold grants")

@@ -4,11 +4,18 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
+	"strings"
 
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/people/access"
 	"harborline/internal/app/people/members"
 	"harborline/internal/app/people/teams"
 	"harborline/internal/app/status/operator"
+	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
@@ -19,14 +26,18 @@ import (
 func (p *Peer) wireMembers(files members.Files) error {
 	*p.Teams = teams.Service{
 		Device: p.device, Node: p.node, Mesh: p.mesh, Life: p.life, Catalog: p.catalog, Names: p.Names, Ledger: p.ledger, Access: p.Access, Spaces: p.Spaces,
-		Suspensions: p.Members.Suspensions, Due: p.Teams.Due,
+		Suspensions: p.Members.Suspensions, IsSuspended: p.Members.IsSuspended, Due: p.Teams.Due,
 	}
 	*p.Members = members.Service{
 		Device: p.device, Home: p.home, Mesh: p.mesh, Node: p.node, Upkeep: p.upkeep, Watchers: p.watchers,
 		Life: p.life, Self: p.Self, OwnList: p.ownList, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach,
-		Names: p.Names, Ledger: p.ledger, Access: p.Access, Invitations: p.Invitations, Teams: p.Teams, Files: files, Lapsed: await.NewBell(), Joins: await.NewBell(),
+		Names: p.Names, Ledger: p.ledger, Access: p.Access, Invitations: p.Invitations, Teams: p.Teams, Secrecy: p.secrecyOf,
+		Files: files, Lapsed: await.NewBell(), Joins: await.NewBell(),
 	}
-	*p.enforcer = members.Enforcer{Device: p.device, Mesh: p.mesh, Node: p.node, Life: p.life, Ledger: p.ledger, Due: p.enforcer.Due}
+	*p.enforcer = members.Enforcer{
+		Device: p.device, Mesh: p.mesh, Node: p.node, Life: p.life, Ledger: p.ledger, Due: p.enforcer.Due,
+		Hosted: func() []authority.SpaceID { return p.home.Settings.Get().Hosted }, IsListedAgain: p.Members.IsListedAgain,
+	}
 	p.Access.Lifts, p.Spaces.MemberList = p.Members.Lifts, p.Members.Joined
 	p.Joining.OwnListing, p.Joining.Vouches = p.Members.OwnListing, p.Members.Vouches
 	p.Invitations.Enlist, p.Invitations.Welcomed = p.Members.Enlist, p.Members.Welcomed
@@ -67,17 +78,62 @@ func (p *Peer) heardOfMembers() {
 	}
 }
 
-// resolvePerson reads someone in any of this person's spaces, or else on the list of members.
+// secrecyOf says whether a person is a source of this one's, or an alias.
+func (p *Peer) secrecyOf(person identity.PersonID) members.Secrecy {
+	if p.Self.IsAlias || person == p.device.Person() {
+		return members.NoSource
+	}
+	_, known := p.Contacts.Table.Lookup(person)
+	knownToAlias, lacking := false, false
+	for _, q := range p.Identities() {
+		for _, space := range q.node.Spaces() {
+			var knows, isSource bool
+			forSource, _ := q.catalog.ForSource(space)         // An earlier release made these without an alias.
+			_ = q.node.Graph(space, func(g *authority.Graph) { // One that has not arrived is counted below.
+				if knows = g.Knows(person); knows && (forSource || q != p) {
+					source, _ := access.SourceOf(g)
+					isSource = source.To.Person == person
+				}
+			})
+			if isSource {
+				return members.Source
+			}
+			known, knownToAlias = known || knows && q == p, knownToAlias || knows && q != p
+		}
+	}
+	for _, kept := range p.Aliases.table.Get() {
+		q := p.Aliases.peerOf(kept.Person)
+		knownToAlias, lacking = knownToAlias || kept.Person == person, lacking || q == nil || q.catalog.Membership(kept.Space) != authority.Member
+	}
+	switch {
+	case knownToAlias && !known:
+		return members.Source
+	case lacking && !known:
+		return members.MaybeSource
+	}
+	return members.NoSource
+}
+
+// resolvePerson reads someone in any of this person's spaces, or else on the list of members. A name has to fit one person in both.
 func (c Combined) resolvePerson(ctx context.Context, who string) (identity.PersonID, error) {
 	person, err := c.Access.ResolveAmong(c.openSpaces(), who)
-	if schema.CodeOf(err) == schema.CodeNotFound && c.Members.Membership.Get() != nil {
+	if c.Members.Membership.Get() == nil {
+		return person, err
+	} else if schema.CodeOf(err) == schema.CodeNotFound {
 		return c.Members.Resolve(ctx, who)
+	} else if _, unknown := c.Contacts.Resolve(who); err != nil || unknown == nil || strings.HasPrefix(person.String(), who) || c.secrecyOf(person) == members.Source {
+		return person, err
 	}
-	return person, err
+	listed, _ := c.Members.Called(ctx, who) // Without the list nobody is suspended, and the name means whom it does in the spaces.
+	if found := codec.SortIDs(append(listed, person)); len(found) > 1 {
+		return identity.PersonID{}, input.Ambiguous("people", who, found)
+	}
+	return person, nil
 }
 
 // Sees covers the spaces of every identity.
 func (c Combined) Sees(ctx context.Context, who string) (schema.Sight, error) {
+	mail := c.awaitMail(ctx)
 	c.awaitAliases()
 	person, err := c.resolvePerson(ctx, who)
 	if err != nil {
@@ -88,13 +144,19 @@ func (c Combined) Sees(ctx context.Context, who string) (schema.Sight, error) {
 	for _, m := range missed {
 		out.Unsure = append(out.Unsure, m.Name+": this device does not have it")
 	}
-	out.Name = cmp.Or(out.Name, c.Members.NameOf(ctx, person))
+	if why, _ := c.mayBeUntold(mail); why != "" {
+		out.Unsure = append(out.Unsure, "spaces that this device does not have: "+why)
+	}
+	if out.Name == "" {
+		out.Name = c.Members.NameOf(ctx, person)
+	}
 	return out, err
 }
 
 // RemoveFromTeam also says if this device may lack one of the team's spaces.
 func (c Combined) RemoveFromTeam(ctx context.Context, req schema.TeamMemberRequest) (schema.TeamChange, error) {
-	lacking := c.lackingSpaces(ctx, req.Waiting)
+	team, _ := c.Teams.Named(req.Team) // Remove says what is wrong with it.
+	lacking := c.lackingSpaces(ctx, team, req.Waiting)
 	out, err := c.Teams.Remove(ctx, req)
 	return out, cmp.Or(err, lacking)
 }
@@ -105,7 +167,7 @@ func (c Combined) Revoke(ctx context.Context, req schema.RevokeRequest) (schema.
 	if !isTeam || req.DryRun {
 		return c.Access.Revoke(ctx, req)
 	}
-	lacking := c.lackingSpaces(ctx, req.Waiting)
+	lacking := c.lackingSpaces(ctx, team, req.Waiting)
 	out, err := c.Access.Revoke(ctx, req)
 	if len(out.Lost) == 0 {
 		return out, err
@@ -113,11 +175,45 @@ func (c Combined) Revoke(ctx context.Context, req schema.RevokeRequest) (schema.
 	return out, cmp.Or(err, c.Teams.TakeOut(ctx, team, out.Lost, req.Waiting), lacking)
 }
 
-func (c Combined) lackingSpaces(ctx context.Context, w schema.Waiting) error {
+// DeleteScope goes on into a team's spaces, if it deletes the team's own.
+func (c Combined) DeleteScope(ctx context.Context, req schema.DeleteScopeRequest) (schema.Erased, error) {
+	team, isTeam := c.Teams.Named(req.Scope)
+	if !isTeam {
+		return c.Peer.DeleteScope(ctx, req)
+	}
+	lacking, opened := c.lackingSpaces(ctx, team, schema.Waiting{NoWait: req.NoWait || req.DryRun}), c.Teams.Opens(team)
+	out, err := c.Peer.DeleteScope(ctx, req)
+	if out.Closes = append(out.Closes, opened...); apitypes.Failed(err) || req.DryRun {
+		return out, err
+	}
+	return out, cmp.Or(c.Teams.Disband(ctx, team, req.Waiting), err, lacking)
+}
+
+// ChangeOwners calls change, and goes on into a team's spaces if that has taken an owner out of the team.
+func (c Combined) ChangeOwners(ctx context.Context, w schema.Waiting, change func() (schema.OwnerChange, error)) (schema.OwnerChange, error) {
+	before := map[authority.SpaceID][]identity.PersonID{}
+	for _, space := range c.node.Spaces() {
+		if _, isTeam := c.Teams.Named(space.String()); isTeam {
+			before[space] = c.Teams.Members(space)
+		}
+	}
+	out, err := change()
+	team, _ := authority.ParseSpaceID(out.Space) // It has none if it failed.
+	left := slices.DeleteFunc(before[team], func(person identity.PersonID) bool { return c.Teams.Has(team, person) })
+	if apitypes.Failed(err) || len(left) == 0 {
+		return out, err
+	}
+	return out, cmp.Or(c.Teams.TakeOut(ctx, team, apitypes.IDs(left), w), err, c.lackingSpaces(ctx, team, w))
+}
+
+func (c Combined) lackingSpaces(ctx context.Context, team authority.SpaceID, w schema.Waiting) error {
 	if w.NoWait {
 		return nil
 	}
-	c.awaitMail(ctx)
+	if c.awaitMail(ctx); c.Teams.IsInOtherSpaces(team) {
+		return schema.Errorf(schema.CodeTimeout, "that is done in the team's spaces that this device has, but another lead has it in a space that you are not in").
+			WithHint("that lead's device does the same there once it is online")
+	}
 	if len(c.unreachedIn(ctx, c.Peer)) == 0 && c.Joining.CountNotices() == 0 && !c.device.Chain().IsConfined() {
 		return nil
 	}

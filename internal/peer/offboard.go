@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/local/input"
 	"harborline/internal/app/lookup/awaitsync"
 	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/people/members"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -33,6 +34,10 @@ func (c Combined) Offboard(ctx context.Context, req schema.OffboardRequest) (sch
 	}
 	var suspension schema.Suspension
 	var elsewhere error
+	var unbarred error
+	if !req.DryRun && person != c.device.Person() && c.secrecyOf(person) != members.Source { // First, so that no link lets them in behind the cuts.
+		unbarred = c.Peer.Invitations.Bar(person)
+	}
 	out, err := c.Access.Offboard(ctx, spaces, person, req, func() func(authority.SpaceID) bool {
 		suspension, elsewhere = c.suspend(ctx, person, req)
 		return func(space authority.SpaceID) bool { return c.Members.Covers(suspension, space) }
@@ -44,17 +49,17 @@ func (c Combined) Offboard(ctx context.Context, req schema.OffboardRequest) (sch
 	missed = slices.DeleteFunc(missed, func(m schema.OffboardedSpace) bool {
 		return slices.ContainsFunc(spaces, func(space authority.SpaceID) bool { return space.String() == m.Space })
 	})
+	untold, advice := c.mayBeUntold(mail)
 	switch out.Spaces = append(out.Spaces, missed...); {
 	case err != nil || req.DryRun:
 	case len(missed) > 0:
 		err = schema.Errorf(schema.CodeTimeout, "that is done in the spaces that this device has, but not in %d more of yours", len(missed)).
 			WithHint("run it again on a device that has them")
-	case c.device.Chain().IsConfined():
-		err = schema.Errorf(schema.CodeTimeout, "that is done in the spaces that this device was linked to, but it is not told of your others").
-			WithHint("run it again on a device that has them all")
-	case mail != mesh.MailRead && !req.NoWait:
-		err = schema.Errorf(schema.CodeTimeout, "that is done in the spaces that this device has, but no community peer has said whether you have more").
-			WithHint("run it again once this device is online")
+	case untold != "" && (!req.NoWait || c.device.Chain().IsConfined()):
+		err = schema.Errorf(schema.CodeTimeout, "that is done in the spaces that this device has, but %s", untold).WithHint("run it again %s", advice)
+	case unbarred != nil:
+		err = schema.Errorf(schema.CodeTimeout, "that is done, but an invitation of yours that they hold would still let them in: %v", unbarred).
+			WithHint("withdraw those that `harborline invite list` shows as open")
 	default:
 		err = elsewhere
 	}
@@ -63,6 +68,17 @@ func (c Combined) Offboard(ctx context.Context, req schema.OffboardRequest) (sch
 			closed, cmp.Or[any](err, "done")).WithHint("run it again once `harborline status` shows them in sync")
 	}
 	return out, err
+}
+
+// mayBeUntold says why this device may not even know of some of the person's spaces, and where to ask instead. Both are empty if it knows of all.
+func (c Combined) mayBeUntold(mail mesh.Mail) (why, advice string) {
+	switch {
+	case c.device.Chain().IsConfined():
+		return "it is not told of your others, since it was linked to only some", "on a device that has them all"
+	case mail != mesh.MailRead:
+		return "no community peer has said whether you have more", "once this device is online"
+	}
+	return "", ""
 }
 
 // openSpaces returns those that any identity is in.
@@ -81,7 +97,7 @@ func (c Combined) openSpaces() (spaces []authority.SpaceID) {
 func (c Combined) suspend(ctx context.Context, person identity.PersonID, req schema.OffboardRequest) (schema.Suspension, error) {
 	const done = "that is done in your spaces, but they may be in others"
 	none := schema.Suspension{Person: person.String(), State: schema.SuspensionNone}
-	if req.OnlyMine {
+	if req.OnlyMine || c.secrecyOf(person) == members.Source { // A source's key is for one reporter only.
 		return none, nil
 	} else if !c.Members.IsKeeper() {
 		return none, schema.Errorf(schema.CodeTimeout, done).

@@ -142,6 +142,11 @@ func TestALeadUndoesNothingThatAnAdminDid(t *testing.T) {
 			t.Error("the team should have left that one space")
 		}
 		p.grant("paper")
+		p.want(bo, true)
+		if time.Sleep(time.Minute); allows(t, p.ana, sam, "paper") {
+			t.Error("letting the team in again let Sam back in")
+		}
+		must(p.ana.Grant(ctx, client.GrantRequest{Who: sam.Self.Card, Scope: "paper", Level: client.Write}))(t)
 		p.want(sam, true)
 	})
 }
@@ -221,7 +226,7 @@ func TestALeadIsToldWhereTheTeamDoesNotDecide(t *testing.T) {
 		sam := p.add(p.pat, "Sam", false)
 		p.want(sam, true)
 		must(p.ana.Revoke(ctx, client.RevokeRequest{Who: sam.Self.Person, Scope: "wire/probe"}))(t)
-		must(p.ana.Grant(ctx, client.GrantRequest{Who: sam.Self.Card, Scope: "paper", Level: client.Read}))(t)
+		must(p.ana.Grant(ctx, client.GrantRequest{Who: sam.Self.Card, Scope: "paper", Level: client.Write}))(t)
 		time.Sleep(time.Second)
 		req := client.TeamMemberRequest{Team: "desk", Who: sam.Self.Person}
 		if _, err := p.pat.AddToTeam(ctx, req); err == nil || !strings.Contains(err.Error(), "but not in wire") {

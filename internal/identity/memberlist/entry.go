@@ -68,6 +68,8 @@ type Statement struct {
 	Name []byte   `cbor:"7,keyasint,omitempty"`
 	Tags []uint32 `cbor:"8,keyasint,omitempty"`
 	Time int64    `cbor:"9,keyasint,omitempty"`
+	// Invitation marks the one that a listing has spent, if any.
+	Invitation uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 // ID returns the statement's hash.
@@ -76,7 +78,7 @@ func (s Statement) ID() ID {
 }
 
 func (s Statement) check() error {
-	ofCharter, ofListing := len(s.Keepers)+len(s.Barred) > 0 || s.Keeps != ID{} || s.Gateway != "", len(s.Name)+len(s.Tags) > 0 || s.Time != 0
+	ofCharter, ofListing := len(s.Keepers)+len(s.Barred) > 0 || s.Keeps != ID{} || s.Gateway != "", len(s.Name)+len(s.Tags) > 0 || s.Time != 0 || s.Invitation != 0
 	switch {
 	case s.Kind < Charter || s.Kind > Suspension:
 		return malformed("its kind is unknown")

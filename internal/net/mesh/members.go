@@ -98,11 +98,16 @@ func openMembers(m *Mesh) *members {
 }
 
 // path names the file of the listings, or else that of the charters and the suspensions.
+// A community peer's may be the only copies, so they lie beside its roster, which a backup has.
 func (ms *members) path(kind memberlist.Kind) string {
+	name, config := "keepers", &ms.mesh.config
 	if kind == memberlist.Listing {
-		return filepath.Join(ms.mesh.config.Dir, "listings")
+		name = "listings"
 	}
-	return filepath.Join(ms.mesh.config.Dir, "keepers")
+	if ms.part == memberlist.Whole && config.RosterFile != "" {
+		return config.RosterFile + "." + name
+	}
+	return filepath.Join(config.Dir, name)
 }
 
 func (ms *members) save(kind memberlist.Kind) error {

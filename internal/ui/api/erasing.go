@@ -16,7 +16,7 @@ func erasingRoutes() []route {
 			return p.Redacting.Redact(ctx, req)
 		}),
 		change("/v1/scopes/delete", "Destroy all that is in a space or group on every peer", func(p *peer.Peer, ctx context.Context, req client.DeleteScopeRequest) (client.Erased, error) {
-			return p.DeleteScope(ctx, req)
+			return peer.Combined{Peer: p}.DeleteScope(ctx, req)
 		}),
 		get("/v1/retention", "How long a space keeps earlier versions", []param{spaceParam},
 			func(c *call) (client.Retention, error) { return c.peer.Retention.Limit(c.query.Get("space")) }),

@@ -15,13 +15,13 @@ func ownerRoutes() []route {
 			return peer.Combined{Peer: p}.Offboard(ctx, req)
 		}),
 		change("/v1/owners/propose", "Propose a change of owners or trustees", func(p *peer.Peer, ctx context.Context, req client.OwnersRequest) (client.OwnerChange, error) {
-			return p.Owners.Propose(ctx, req)
+			return peer.Combined{Peer: p}.ChangeOwners(ctx, req.Waiting, func() (client.OwnerChange, error) { return p.Owners.Propose(ctx, req) })
 		}),
 		post("/v1/owners/approve", "Approve a change of owners", func(p *peer.Peer, _ context.Context, req client.ApprovalRequest) (client.OwnerChange, error) {
 			return p.Owners.Approve(req)
 		}),
 		change("/v1/owners/apply", "Put an approved change of owners into force", func(p *peer.Peer, ctx context.Context, req client.ApplyRequest) (client.OwnerChange, error) {
-			return p.Owners.Apply(ctx, req)
+			return peer.Combined{Peer: p}.ChangeOwners(ctx, req.Waiting, func() (client.OwnerChange, error) { return p.Owners.Apply(ctx, req) })
 		}),
 	}
 }

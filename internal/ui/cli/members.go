@@ -286,7 +286,15 @@ func (i membersImportCmd) Run(ctx context.Context, e *env, c *client.Client) (er
 }
 
 func describeImport(line func(string, ...any), plan client.ImportedMembers) {
-	line("%d would be listed by their cards, and %d invited. The first is %q.", len(plan.Members)-plan.Invited, plan.Invited, plan.Members[0].Name)
+	carded := 0
+	for _, m := range plan.Members {
+		if m.Person != "" {
+			carded++
+		}
+		line("%s%s: %s", m.Name, when(len(m.Teams) > 0, " ["+strings.Join(m.Teams, "; ")+"]"),
+			cmp.Or(m.Problem, when(m.Before != "", string(m.Before)+" already"), when(m.Person != "", "by the card of "+short(m.Person)), "to be invited"))
+	}
+	line("Of %s, %d would be listed by their cards, and %d get a link.", count(len(plan.Members), "row"), carded, plan.Invited)
 	if len(plan.NewTeams) > 0 {
 		line("These teams would be made, with you as their lead: %s", strings.Join(plan.NewTeams, ", "))
 	}
@@ -299,6 +307,11 @@ func (i membersImportCmd) show(e *env, done client.ImportedMembers) error {
 			e.say("%s: %s", m.Name, m.Problem)
 		}
 		e.say("Done for %d of %s.", len(done.Members)-len(failed), count(len(done.Members), "row"))
+		for _, m := range done.Members {
+			if m.Before == client.BeforeListed && m.Problem == "" {
+				e.say("%s is listed already, and gets no link. For another person of that name, use `harborline members add`.", m.Name)
+			}
+		}
 		if done.Invited > 0 {
 			e.say("The invitations are in %s. Send each person their own, privately. This device lets them in when it is online.", i.Links)
 		}
@@ -352,7 +365,7 @@ func describeSuspension(line func(string, ...any), s client.Suspension) {
 	who := strings.TrimSpace(s.Name + " (" + short(s.Person) + ")")
 	switch s.State {
 	case client.SuspensionPossible:
-		line("%s would be suspended from every space that follows the list of members. Those whom they let in would lose that access too, apart from teams.", who)
+		line("%s would be suspended from every space that follows the list of members. Those whom they let in would lose that access too, apart from a team that has another lead there.", who)
 	case client.SuspensionProposed:
 		line("The other keepers are being asked to suspend %s.", who)
 	case client.SuspensionSigned:

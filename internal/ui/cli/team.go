@@ -96,6 +96,9 @@ func (t teamPerson) change(e *env, lead bool, verb string, change func(client.Te
 	return changed(err, func() error {
 		return e.result(done, func() {
 			e.say("They are %s %s%s.", verb, done.Name, when(len(done.Spaces) > 0, ", whose spaces are: "+strings.Join(done.Spaces, ", ")))
+			if len(done.Unseen) > 0 {
+				e.say("Only an admin can tell whether they are in a closed group of: %s", strings.Join(done.Unseen, ", "))
+			}
 		})
 	})
 }
@@ -133,6 +136,7 @@ func (t teamAccess) change(ctx context.Context, e *env, req client.TeamGrantRequ
 		preview, err := change(ctx, req)
 		describe := func(line func(string, ...any)) {
 			line(would, preview.Name, t.Scope, cmp.Or(teamPeople(preview.People), "nobody"))
+			describeKeptOut(line, preview)
 		}
 		switch {
 		case err != nil:
@@ -148,7 +152,18 @@ func (t teamAccess) change(ctx context.Context, e *env, req client.TeamGrantRequ
 		req.DryRun, req.Expect = false, preview.Digest
 	}
 	done, err := during(e, "Changing access", func() (client.TeamChange, error) { return change(ctx, req) })
-	return changed(err, func() error { return e.result(done, func() { e.say(did, done.Name, t.Scope) }) })
+	return changed(err, func() error {
+		return e.result(done, func() {
+			e.say(did, done.Name, t.Scope)
+			describeKeptOut(e.say, done)
+		})
+	})
+}
+
+func describeKeptOut(line func(string, ...any), change client.TeamChange) {
+	if len(change.KeptOut) > 0 {
+		line("These were removed there or given less, and get nothing by the team until an admin lets them in by name: %s.", teamPeople(change.KeptOut))
+	}
 }
 
 type teamGrantCmd struct {

@@ -1,17 +1,19 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline/internal/app/local/input"
 	"harborline/internal/app/lookup/note"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/schema"
 )
 
-// teamNote returns the latest that an admin has written about a team in a scope.
-func (c *Catalog) teamNote(scope vault.Scope, team authority.TeamID) (found note.Team, ok bool, _ error) {
+// TeamNote returns the latest that an admin has written about a team in a scope.
+func (c *Catalog) TeamNote(scope vault.Scope, team authority.TeamID) (found note.Team, ok bool, _ error) {
 	topic := note.Team{ID: team}.Topic()
 	stored, err := c.Vault.Labels(scope, topic)
 	notes := decoded[note.Team](stored, topic)
@@ -28,7 +30,7 @@ func (c *Catalog) IsTeam(space authority.SpaceID) (bool, error) {
 	if level, err := c.LevelIn(RootOf(space)); err != nil || level < authority.Read { // Someone who is only in a group of it is not in the team.
 		return false, err
 	}
-	_, is, err := c.teamNote(RootOf(space), space.Team())
+	_, is, err := c.TeamNote(RootOf(space), space.Team())
 	if is || !vault.Unknown(err) {
 		return is, nil
 	}
@@ -46,10 +48,30 @@ func (c *Catalog) TeamNames(space authority.SpaceID) schema.Names {
 			continue
 		}
 		for _, scope := range scopes {
-			if found, ok, _ := c.teamNote(vault.Scope{Space: space, ID: scope}, team); ok { // The ID does without.
+			if found, ok, _ := c.TeamNote(vault.Scope{Space: space, ID: scope}, team); ok { // The ID does without.
 				names[team.String()] = input.NameOrNothing(found.Name)
 			}
 		}
 	}
 	return names
+}
+
+// TeamSpaces returns the marks of the spaces that a team is in, by the latest word of each of its present leads.
+func (c *Catalog) TeamSpaces(team authority.SpaceID) (leads map[authority.TeamID][]identity.PersonID, failure error) {
+	leads = map[authority.TeamID][]identity.PersonID{}
+	for _, topic := range c.Vault.Topics(RootOf(team), note.TeamSpaceTopics) {
+		stored, err := c.Vault.Labels(RootOf(team), topic)
+		failure = cmp.Or(failure, err)
+		notes, heard := decoded[note.TeamSpace](stored, topic), map[identity.PersonID]bool{}
+		_ = c.Node.Graph(team, func(g *authority.Graph) { // One that has gone has no notes.
+			for _, n := range notes {
+				person, _ := g.PersonOf(n.Author)
+				if !heard[person] && n.Note.In && g.Level(person, team.Root()) == authority.Admin {
+					leads[n.Note.Mark] = append(leads[n.Note.Mark], person)
+				}
+				heard[person] = true
+			}
+		})
+	}
+	return leads, failure
 }

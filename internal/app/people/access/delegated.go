@@ -36,7 +36,8 @@ func (s *Service) Give(ctx context.Context, p Pass) error {
 }
 
 // LiftsIn returns the number by which a new grant to a person stands in spite of their suspensions.
-// It refuses someone who is suspended now, unless the space follows no list and the grant is not to be passed on.
+// It refuses someone who is suspended now, or whose suspension the space has and this device has not seen lifted,
+// unless the space follows no list and the grant is not to be passed on.
 func (s *Service) LiftsIn(ctx context.Context, space authority.SpaceID, person identity.PersonID, passedOn bool) (uint64, error) {
 	var here uint64
 	var follows bool
@@ -44,13 +45,17 @@ func (s *Service) LiftsIn(ctx context.Context, space authority.SpaceID, person i
 		return 0, err
 	}
 	listed, err := s.Lifts(ctx, person)
+	if err == nil && listed < here {
+		err = schema.Errorf(schema.CodeForbidden, "the keepers have suspended them, and this device has not seen them listed again").
+			WithHint("once a keeper has run `harborline members add --again`, do this on a device that has the list of members")
+	}
 	if err != nil && !follows && !passedOn {
 		return here, nil
 	}
-	return max(here, listed), err
+	return listed, err
 }
 
-// Restore grants again, on this person's own authority, what some grants gave that ended only with someone's suspension. It returns how many it made.
+// Restore grants again, on this person's own authority, what some grants gave that are in the space's fallout. It returns how many it made.
 func (s *Service) Restore(ctx context.Context, space authority.SpaceID, lost []authority.RecordID) (int, error) {
 	build := func(g *authority.Graph) ([]*authority.Record, error) {
 		still := map[authority.RecordID]bool{}

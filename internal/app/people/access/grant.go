@@ -129,6 +129,9 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 		}
 		o.terms.Nonce = o.offer.Nonce
 	}
+	if o.replaces {
+		o.terms = g.WithinTeam(signer.Chain(), o.terms)
+	}
 	var grant *authority.Record
 	if card != nil {
 		grant, records, err = g.GrantCard(signer, *card, o.terms)

@@ -94,7 +94,12 @@ func (s *Service) admit(id ID, i Invitation, card identity.Card, claimed string)
 	if err != nil {
 		return i, err
 	}
-	if s.asItStands(id, i).State == schema.InvitationWaiting {
+	s.granting.Lock()
+	defer s.granting.Unlock()
+	if stored, known := s.Table.Lookup(id); known { // It may have been withdrawn during the wait.
+		i = stored
+	}
+	if s.asItStands(id, i).State == schema.InvitationWaiting && !s.wasOffboarded(i, card.Person) {
 		// A source is not looked up, gets no link with this device in it, and does not
 		// become a contact, whose grants this device would follow to any address.
 		_, err = s.Access.Redeem(s.Life.Ctx, schema.GrantRequest{
@@ -135,7 +140,7 @@ func (s *Service) bars(id ID, i Invitation, person identity.PersonID) (bars bool
 	_ = s.Node.Graph(i.Space, func(g *authority.Graph) {
 		bars = !i.Source && g.Undoes(i.offer(id).Offer, authority.Terms{To: authority.Audience{Person: person}, Scope: i.Scope, Level: level, CanShare: i.CanShare, NoHistory: i.NoHistory})
 	})
-	return bars
+	return bars || s.wasOffboarded(i, person)
 }
 
 func (s *Service) judge(id ID, i Invitation, asker identity.PersonID) verdict {

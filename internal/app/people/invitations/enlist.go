@@ -2,9 +2,14 @@ package invitations
 
 import (
 	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
 
 	"harborline/internal/app/local/apitypes"
 	"harborline/internal/app/local/input"
+	"harborline/internal/app/local/links"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/schema"
@@ -20,7 +25,9 @@ type enlistment struct {
 // enlist finishes an invitation to the list that a person has claimed, and answers them.
 func (s *Service) enlist(id ID, i Invitation, card identity.Card) error {
 	v := verdict{ID: id, State: s.asItStands(id, i).State}
-	if v.State == schema.InvitationWaiting || v.State == schema.InvitationAdmitted {
+	if v.State == schema.InvitationWaiting && s.wasOffboarded(i, card.Person) {
+		v.State = schema.InvitationFailed
+	} else if v.State == schema.InvitationWaiting || v.State == schema.InvitationAdmitted {
 		welcome, err := s.Enlist(s.Life.Ctx, i, card)
 		switch {
 		case err == nil:
@@ -42,6 +49,35 @@ func (s *Service) enlist(id ID, i Invitation, card identity.Card) error {
 		return err
 	}
 	return s.Mesh.Notify(card, VerdictKind, codec.Marshal(v))
+}
+
+// Mark stands for an invitation to the list in the listing that spends it.
+func (i Invitation) Mark() uint64 {
+	var secret ticketSecret
+	copy(secret[:], i.Secret)
+	nonce := secret.id().nonce()
+	return binary.BigEndian.Uint64(nonce[:])
+}
+
+// Unused returns this device's invitations to the list that can still lead to a listing, in an order that lasts.
+func (s *Service) Unused() (unused []Invitation) {
+	all := s.Table.Get()
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		if i := all[id]; i.Member && !i.Received && time.Now().Before(i.Expires) {
+			if i = s.asItStands(id, i); i.State == schema.InvitationOpen || i.State == schema.InvitationWaiting {
+				unused = append(unused, i)
+			}
+		}
+	}
+	return unused
+}
+
+// LinkOf gives the link of such an invitation again.
+func (s *Service) LinkOf(i Invitation) (string, error) {
+	t, err := s.NewTicket(0)
+	copy(t.Secret[:], i.Secret)
+	t.Expires = i.Expires.Unix()
+	return cmp.Or(links.ForPhone(s.Home.Settings.Get().PhoneApp, t.String()), t.String()), err
 }
 
 // IsFinal reports whether trying again would not help.

@@ -23,6 +23,7 @@ import (
 	"harborline/internal/app/spaces/dial"
 	"harborline/internal/app/spaces/joining"
 	"harborline/internal/authority"
+	"harborline/internal/base/await"
 	"harborline/internal/base/qr"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -65,6 +66,8 @@ type Service struct {
 	Table home.Table[ID, Invitation]
 	// attachedAt is the time of the last review, if a home peer was attached then.
 	attachedAt time.Time
+	// granting keeps an invitation from being withdrawn while its grant is signed.
+	granting await.Mutex
 }
 
 // Invitation is one that this device made or accepted. It stays on this device:
@@ -83,12 +86,18 @@ type Invitation struct {
 	Member      bool                `json:"member,omitempty"`
 	Teams       []authority.SpaceID `json:"teams,omitempty"`
 	Cooperative string              `json:"cooperative,omitempty"`
+	// Secret is kept for one to the list, so that an import which is run again gives the same link.
+	Secret []byte `json:"secret,omitempty"`
+	// Suspensions counts those that the members called Name had had when it was made.
+	Suspensions uint64 `json:"suspensions,omitempty"`
 	// Until is when the access that it gives ends.
 	Until time.Time `json:"until,omitzero"`
 	// Person and Name are the other side. Device is the inviter's, which alone may answer.
 	Person identity.PersonID `json:"person,omitzero"`
 	Name   string            `json:"name,omitempty"`
 	Device identity.DeviceID `json:"device,omitzero"`
+	// Made is when, in Unix milliseconds. Earlier releases did not note it.
+	Made int64 `json:"made,omitempty"`
 	// Seen are the space's heads when it was made. It undoes no cut that they lack.
 	Seen []authority.RecordID `json:"seen,omitempty"`
 	// Store names the incarnation of this device's store in which it was made, or kept after a restore.
@@ -177,12 +186,12 @@ func (s *Service) Issue(t ticket, offer Invitation, image bool) (schema.Invitati
 	return out, nil
 }
 
-// IssueAll is Issue for many, with one write to the disk. It opens all of them or none.
+// IssueAll is Issue for many to the list of members, with one write to the disk. It opens all of them or none.
 func (s *Service) IssueAll(lifetime schema.Duration, offers []Invitation) ([]schema.Invitation, error) {
 	out, added := make([]schema.Invitation, len(offers)), map[ID]Invitation{}
 	for i, offer := range offers {
 		t, err := s.NewTicket(lifetime)
-		if err == nil {
+		if offer.Secret = t.Secret[:]; err == nil {
 			out[i], err = s.prepare(t, &offer, false)
 		}
 		if err != nil {
@@ -199,6 +208,7 @@ func (s *Service) IssueAll(lifetime schema.Duration, offers []Invitation) ([]sch
 // prepare completes an offer, and describes it with its link.
 func (s *Service) prepare(t ticket, offer *Invitation, image bool) (out schema.Invitation, err error) {
 	t.Source, offer.State, offer.Expires, offer.Store = offer.Source, schema.InvitationOpen, t.Expiry(), s.storeName()
+	offer.Made = time.Now().UnixMilli()
 	spaces := offer.Teams
 	if !offer.Member {
 		spaces = []authority.SpaceID{offer.Space}
@@ -289,14 +299,19 @@ func (s *Service) Withdraw(ctx context.Context, req schema.InvitationRequest) (s
 	if err != nil {
 		return schema.Invitation{}, err
 	}
+	unused := func(i Invitation) bool { // One to a space may be accepted long before this device can sign its grant.
+		return i.State == schema.InvitationOpen || i.State == schema.InvitationWaiting && !i.Member
+	}
+	s.granting.Lock()
 	i, _ := s.Table.Lookup(id)
-	if i = s.asItStands(id, i); i.State == schema.InvitationOpen {
+	if i = s.asItStands(id, i); unused(i) {
 		i, err = s.editInvitation(id, func(i *Invitation) {
-			if i.State == schema.InvitationOpen {
-				i.State = schema.InvitationWithdrawn
+			if unused(*i) {
+				i.State, i.Person = schema.InvitationWithdrawn, identity.PersonID{}
 			}
 		})
 	}
+	s.granting.Unlock()
 	if err == nil && i.State == schema.InvitationWithdrawn {
 		err = apitypes.DoneHere(s.announceWithdrawals(ctx))
 	}

@@ -34,7 +34,7 @@ type ticket struct {
 
 type ticketSecret [16]byte
 
-// ID is the hash of a secret, which is all that either side keeps.
+// ID is the hash of a secret, which is all that either side keeps of an invitation to a space.
 type ID string
 
 func (s ticketSecret) id() ID {

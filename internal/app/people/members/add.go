@@ -8,11 +8,12 @@ import (
 	"harborline/internal/app/local/apitypes"
 	"harborline/internal/app/local/input"
 	"harborline/internal/app/people/invitations"
+	"harborline/internal/app/people/teams"
 	"harborline/internal/authority"
-	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/identity/memberlist"
+	"harborline/internal/net/mesh"
 	"harborline/schema"
 )
 
@@ -36,12 +37,16 @@ func (s *Service) Add(ctx context.Context, req schema.NewMemberRequest) (schema.
 	if err != nil {
 		return schema.NewMember{}, err
 	} else if req.Who == "" {
-		links, err := s.invite([]row{r}, func(row) []authority.SpaceID { return teams }, req.Expires)
+		namesakes, err := s.namesakes(ctx, m, r.name)
+		if err != nil {
+			return schema.NewMember{}, err
+		}
+		links, err := s.invite(req.Expires, invitations.Invitation{Member: true, Name: r.name, Teams: teams, Suspensions: s.suspensionsOf(namesakes)})
 		out := r.describe()
 		out.Link = cmp.Or(links...)
 		return out, err
 	}
-	listing, err := s.list(ctx, m, r.card, r.name, req.Again)
+	listing, err := s.list(ctx, m, r.card, r.name, req.Again, 0)
 	if err != nil {
 		return schema.NewMember{}, err
 	}
@@ -52,12 +57,15 @@ func (r row) describe() schema.NewMember {
 	return schema.NewMember{Name: r.name, Teams: r.teams, Person: apitypes.ID(r.card.Person)}
 }
 
-// invite makes an invitation for each of some rows, and returns their links.
-func (s *Service) invite(rows []row, teamsOf func(row) []authority.SpaceID, lasts schema.Duration) (links []string, _ error) {
-	var offers []invitations.Invitation
-	for _, r := range rows {
-		offers = append(offers, invitations.Invitation{Member: true, Name: r.name, Teams: teamsOf(r)})
+func (s *Service) suspensionsOf(listings []*memberlist.Entry) (sum uint64) {
+	for _, e := range listings {
+		sum += s.Suspensions(e.Person)
 	}
+	return sum
+}
+
+// invite opens some invitations, and returns their links.
+func (s *Service) invite(lasts schema.Duration, offers ...invitations.Invitation) (links []string, _ error) {
 	made, err := s.Invitations.IssueAll(lasts, offers)
 	for _, one := range made {
 		links = append(links, cmp.Or(one.PhoneLink, one.Link))
@@ -67,7 +75,7 @@ func (s *Service) invite(rows []row, teamsOf func(row) []authority.SpaceID, last
 
 // listingFor returns the listing that makes a person a member under a name. Only again lifts a suspension,
 // so that neither an old file nor an old invitation undoes one.
-func (s *Service) listingFor(ctx context.Context, m Membership, card identity.Card, name string, again bool) (*memberlist.Entry, error) {
+func (s *Service) listingFor(ctx context.Context, m Membership, card identity.Card, name string, again bool, spends uint64) (*memberlist.Entry, error) {
 	if err := s.Reach.CheckMayRead(card); err != nil {
 		return nil, err
 	}
@@ -79,11 +87,11 @@ func (s *Service) listingFor(ctx context.Context, m Membership, card identity.Ca
 			return nil, err
 		}
 	}
-	return s.signListing(m, list, card.Person, name, number)
+	return s.signListing(m, name, memberlist.Statement{Under: list, Person: card.Person, Number: number, Invitation: spends})
 }
 
-func (s *Service) list(ctx context.Context, m Membership, card identity.Card, name string, again bool) (*memberlist.Entry, error) {
-	listing, err := s.listingFor(ctx, m, card, name, again)
+func (s *Service) list(ctx context.Context, m Membership, card identity.Card, name string, again bool, spends uint64) (*memberlist.Entry, error) {
+	listing, err := s.listingFor(ctx, m, card, name, again, spends)
 	if err == nil {
 		err = explain(s.Mesh.PutMembers(ctx, listing))
 	}
@@ -108,24 +116,43 @@ func (s *Service) Enlist(ctx context.Context, i invitations.Invitation, card ide
 	if err != nil {
 		return nil, err
 	}
+	by, err := s.checkUnspent(ctx, m, i, card.Person)
+	if err != nil {
+		return nil, err
+	}
 	listing, err := s.listingOf(ctx, card.Person)
 	if err == nil && (listing == nil || listing.Number < s.Suspensions(card.Person)) {
 		if i.State == schema.InvitationAdmitted {
 			return nil, errNoKeeper() // They have been taken off since.
 		}
-		listing, err = s.list(ctx, m, card, i.Name, false)
+		listing, err = s.list(ctx, m, card, i.Name, false, i.Mark())
 	}
 	if err != nil {
 		return nil, err
 	}
 	for _, team := range i.Teams {
-		err := s.Teams.Enter(ctx, team, card, &authority.Offer{Seen: i.Seen})
+		err := s.Teams.Enter(ctx, team, card, &by)
 		if apitypes.Failed(err) && !invitations.IsFinal(err) { // They are a member even if the team is no longer this person's to give.
 			return nil, err
 		}
 	}
 	m.Listing = listing.Bytes()
 	return codec.Marshal(m), nil
+}
+
+// checkUnspent refuses an invitation that the list shows to be used, which this device may have forgotten in a restore.
+// It also refuses one that a member of its name may have kept as a spare, if they have been suspended since.
+func (s *Service) checkUnspent(ctx context.Context, m Membership, i invitations.Invitation, person identity.PersonID) (teams.Invited, error) {
+	by := teams.Invited{Offer: authority.Offer{Seen: i.Seen}}
+	namesakes, err := s.namesakes(ctx, m, i.Name)
+	spent := s.suspensionsOf(namesakes) > i.Suspensions && i.State != schema.InvitationAdmitted
+	for _, e := range namesakes {
+		by.Namesakes, spent = append(by.Namesakes, e.Person), spent || e.Invitation == i.Mark() && e.Person != person
+	}
+	if err == nil && spent {
+		err = schema.Errorf(schema.CodeForbidden, "the invitation has been used, or a member of its name has been suspended")
+	}
+	return by, err
 }
 
 // Welcomed joins the list of a keeper whose invitation this person has accepted, and returns its name.
@@ -153,100 +180,12 @@ func (s *Service) Lifts(ctx context.Context, person identity.PersonID) (uint64, 
 	return number, err
 }
 
-// Import lists or invites everyone in a file. Once it has begun, it reports on each row, since the links are given only once.
-func (s *Service) Import(ctx context.Context, req schema.ImportMembersRequest) (out schema.ImportedMembers, _ error) {
-	t, err := readTable(req.File)
-	if err != nil {
-		return out, err
+// IsListedAgain reports whether a person has a listing that has seen their last suspension. In doubt they have none.
+func (s *Service) IsListedAgain(ctx context.Context, person identity.PersonID) (is bool) {
+	if s.Self.Role == mesh.RoleCommunity {
+		s.Mesh.MemberList(func(l *memberlist.List) { is = l.IsMember(person) })
+		return is
 	}
-	m, err := s.asKeeper(ctx)
-	if err == nil {
-		_, err = s.Invitations.NewTicket(req.Expires)
-	}
-	if err != nil {
-		return out, err
-	}
-	teams := map[string]authority.SpaceID{}
-	for _, r := range t.rows {
-		if out.Members = append(out.Members, r.describe()); len(r.card.Devices) == 0 {
-			out.Invited++
-		}
-		for _, name := range r.teams {
-			if _, seen := teams[name]; seen {
-				continue
-			} else if teams[name], err = s.Teams.LedOrFree(name); err != nil {
-				return out, err
-			} else if teams[name] == (authority.SpaceID{}) {
-				out.NewTeams = append(out.NewTeams, name)
-			}
-		}
-	}
-	if req.DryRun {
-		return out, nil
-	}
-	for _, name := range out.NewTeams {
-		if teams[name], err = s.Teams.Found(ctx, name); apitypes.Failed(err) {
-			return out, err
-		}
-	}
-	if err := s.importRows(ctx, m, t.rows, teams, req.Expires, out.Members); err != nil {
-		return out, err
-	} else if out.Invited > 0 {
-		out.File = t.withLinks(out.Members)
-	}
-	return out, nil
-}
-
-// importRows fails only before it has made any invitation. The leads' devices take the newcomers into the teams' spaces afterwards.
-func (s *Service) importRows(ctx context.Context, m Membership, rows []row, teams map[string]authority.SpaceID, lasts schema.Duration, out []schema.NewMember) error {
-	listings := make([]*memberlist.Entry, len(rows))
-	note := func(i int, err error) {
-		if apitypes.Failed(err) {
-			out[i].Problem = apitypes.Error(err).Message
-		}
-	}
-	listed, err := s.all(ctx, memberlist.Search{})
-	if err != nil {
-		return err
-	}
-	before := map[identity.PersonID]*memberlist.Entry{}
-	for _, e := range listed {
-		before[e.Person] = e
-	}
-	var fresh []*memberlist.Entry
-	for i, r := range rows {
-		if old := before[r.card.Person]; old != nil && old.Number == s.Suspensions(old.Person) && nameIn(m, old) == r.name {
-			listings[i] = old
-		} else if len(r.card.Devices) > 0 {
-			if listings[i], err = s.listingFor(ctx, m, r.card, r.name, false); err == nil {
-				fresh = append(fresh, listings[i])
-			}
-			note(i, err)
-		}
-	}
-	if err := s.Mesh.PutMembers(ctx, fresh...); err != nil {
-		return explain(err)
-	}
-	teamsOf := func(r row) (joins []authority.SpaceID) {
-		for _, name := range r.teams {
-			joins = append(joins, teams[name])
-		}
-		return joins
-	}
-	await.Range(len(rows), atOnce, func(i int) {
-		if listings[i] != nil {
-			card, _ := s.Reach.RefreshCard(ctx, rows[i].card)
-			note(i, s.welcome(ctx, m, card, listings[i], teamsOf(rows[i])))
-		}
-	})
-	hasCard := func(r row) bool { return len(r.card.Devices) > 0 }
-	links, err := s.invite(slices.DeleteFunc(slices.Clone(rows), hasCard), teamsOf, lasts)
-	for i, r := range rows {
-		if hasCard(r) {
-			continue
-		} else if note(i, err); err == nil {
-			out[i].Link, links = links[0], links[1:]
-		}
-	}
-	return nil
+	_, err := s.Lifts(ctx, person)
+	return err == nil
 }

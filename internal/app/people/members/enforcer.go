@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/local/lifetime"
 	"harborline/internal/app/local/upkeep"
 	"harborline/internal/app/lookup/awaitsync"
+	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/app/spaces/records"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
@@ -17,10 +18,11 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/identity/memberlist"
 	"harborline/internal/net/mesh"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/replicate"
 )
 
-// Enforcer brings suspensions into the spaces that follow the list: those that this peer hosts, and those without hosts that it is in.
+// Enforcer brings suspensions into the spaces that follow the list: those that this peer hosts or owns, and those without hosts that it is in.
 //
 // It remembers nothing. What it owes follows from the list and the records, so it is the same after a restart, for a host that
 // was away or is new, and for a grant that crossed the suspension. It works only when one of the two has changed.
@@ -30,6 +32,11 @@ type Enforcer struct {
 	Node   *replicate.Node
 	Life   *lifetime.Lifetime
 	Ledger *records.Ledger
+
+	// Hosted returns the spaces that a community peer has taken on. After a restore it may have nothing else of them.
+	Hosted func() []authority.SpaceID
+	// IsListedAgain reports whether someone who was suspended is known to be a member now.
+	IsListedAgain func(context.Context, identity.PersonID) bool
 
 	// Due has the spaces whose records have changed, and rings when the list has.
 	Due *upkeep.Queue
@@ -81,7 +88,7 @@ func (e *Enforcer) turn(g *authority.Graph, person identity.PersonID) int {
 	hosts := g.Hosts()
 	if at := slices.Index(hosts, e.Device.ID()); at >= 0 {
 		return (at + int(person[0])) % len(hosts)
-	} else if len(hosts) > 0 || g.Membership(e.Device.ID()) != authority.Member || person == e.Device.Person() {
+	} else if len(hosts) > 0 && !g.IsOwner(e.Device.ID()) || g.Membership(e.Device.ID()) != authority.Member || person == e.Device.Person() {
 		return -1
 	} else if g.IsOwner(e.Device.ID()) {
 		return 0
@@ -97,7 +104,11 @@ func (e *Enforcer) review(spaces []authority.SpaceID, list memberlist.ID, suspen
 			}
 			for person, number := range suspended {
 				if g.Owes(person, number) && person != e.Device.Person() {
-					e.start(debt{space, person}, time.Duration(e.turn(g, person))*wait)
+					after := time.Duration(e.turn(g, person)) * wait
+					if len(g.Hosts()) > 0 && !g.IsHost(e.Device.ID()) { // Hosts that the network has lost never hear of it.
+						after = ownerWait
+					}
+					e.start(debt{space, person}, after)
 				}
 			}
 		})
@@ -110,19 +121,43 @@ func (e *Enforcer) start(d debt, after time.Duration) {
 	}
 	e.Life.Go(func(ctx context.Context) {
 		_ = await.Sleep(ctx, after) // What follows ends with ctx too.
-		// A copy that is still being fetched may lack an owner's word to stop following. Until it is whole, this peer serves nothing.
-		e.Life.Poll(ctx, recordsWait, func() bool { return awaitsync.Settled(e.Node.RecordFreshness(d.space)) })
+		e.awaitRecords(ctx, d.space)
 		if e.underWay.Delete(d); ctx.Err() == nil {
-			e.Life.LogFailure("bringing in a suspension", e.bringIn(d))
+			e.Life.LogFailure("bringing in a suspension", e.bringIn(ctx, d))
 		}
 	})
 }
 
-func (e *Enforcer) bringIn(d debt) error {
+// awaitRecords waits, since an old copy may lack an owner's word to stop following, or the people whom a lead has added.
+// It waits for as long as the space's lease makes that harmless. A peer that goes on serving without its hosts signs on what it has.
+func (e *Enforcer) awaitRecords(ctx context.Context, space authority.SpaceID) {
+	hosted, _ := catalog.InGraph(e.Node, space, func(g *authority.Graph) (bool, error) { return len(g.Hosts()) > 0, nil })
+	if !hosted {
+		e.Life.Poll(ctx, recordsWait, func() bool { return awaitsync.Settled(e.Node.RecordFreshness(space)) })
+		return
+	}
+	for ctx.Err() == nil {
+		lease, cancel := context.WithTimeout(ctx, leaseWait)
+		report := e.Node.AwaitFreshness(lease, space, awaitsync.RecordsOnly, func(r freshness.Report) bool { return r.State.Current() })
+		cancel()
+		if report.State.Current() {
+			return
+		} else if status, held := e.Node.SpaceStatus(space); !held || status.Serving || status.Membership != authority.Member {
+			return
+		}
+	}
+}
+
+func (e *Enforcer) bringIn(ctx context.Context, d debt) error {
 	var list memberlist.ID
 	var number uint64
 	var proof []byte
 	e.Mesh.MemberList(func(l *memberlist.List) { list, number, proof = l.ID(), l.Suspensions(d.person), l.Prove(d.person) })
+	if early, _ := catalog.InGraph(e.Node, d.space, func(g *authority.Graph) (bool, error) {
+		return g.Owes(d.person, number) && g.OwesFromBeforeFollowing(d.person, number), nil
+	}); early && e.IsListedAgain(ctx, d.person) {
+		return nil
+	}
 	return e.Ledger.Change(d.space, func(g *authority.Graph) ([]*authority.Record, error) {
 		if g.Following() != list || !g.Owes(d.person, number) || e.turn(g, d.person) < 0 {
 			return nil, nil
@@ -133,11 +168,17 @@ func (e *Enforcer) bringIn(d debt) error {
 
 // Exposure says what a suspended person still has in the spaces that this peer hosts.
 func (e *Enforcer) Exposure(list memberlist.ID, person identity.PersonID, number uint64) (left mesh.Exposure) {
-	if len(e.Node.AwaitingLostRecords()) > 0 {
+	lost := func(space authority.SpaceID) bool {
+		return e.Node.Graph(space, func(*authority.Graph) {}) != nil && !e.Node.Eraser.Destroyed(space)
+	}
+	if len(e.Node.AwaitingLostRecords()) > 0 || slices.ContainsFunc(e.Hosted(), lost) {
 		left |= mesh.Unconfirmed
 	}
 	for _, space := range e.Node.Spaces() {
-		var broughtIn bool
+		if e.Node.Eraser.Destroyed(space) {
+			continue
+		}
+		var cuts []authority.RecordID
 		_ = e.Node.Graph(space, func(g *authority.Graph) { // One that has not arrived is served to nobody.
 			if !g.IsHost(e.Device.ID()) {
 				return
@@ -148,11 +189,12 @@ func (e *Enforcer) Exposure(list memberlist.ID, person identity.PersonID, number
 				return
 			}
 			in := exposureIn(g, list, person, number)
-			if left, broughtIn = left|in, g.Suspensions(person) > 0; in&mesh.Unconfirmed != 0 {
+			if left, cuts = left|in, g.SuspensionRecords(person); in&mesh.Unconfirmed != 0 {
 				e.start(debt{space, person}, time.Duration(e.turn(g, person))*turnWait) // An earlier try may have failed.
 			}
 		})
-		if broughtIn && slices.ContainsFunc(e.Ledger.PendingIn(space), func(r *authority.Record) bool { return r.Suspension() != nil && r.Person() == person }) {
+		isCut := func(r *authority.Record) bool { return slices.Contains(cuts, r.ID()) }
+		if len(cuts) > 0 && (slices.ContainsFunc(e.Ledger.PendingIn(space), isCut) || e.Node.IsUnheard(space, cuts)) {
 			left |= mesh.Unconfirmed
 		}
 	}

@@ -50,15 +50,6 @@ func (s *Service) all(ctx context.Context, q memberlist.Search) (all []*memberli
 	}
 }
 
-// listingOf returns a person's latest listing, or nil.
-func (s *Service) listingOf(ctx context.Context, person identity.PersonID) (*memberlist.Entry, error) {
-	found, _, err := s.page(ctx, memberlist.Search{Person: person})
-	if err != nil || len(found) == 0 || found[0].Person != person {
-		return nil, err
-	}
-	return found[0], nil
-}
-
 func nameIn(m Membership, e *memberlist.Entry) string { return input.NameOrNothing(m.Secret.Open(e)) }
 
 // Find returns a page of members.
@@ -120,17 +111,7 @@ func (s *Service) Resolve(ctx context.Context, who string) (identity.PersonID, e
 	if schema.CodeOf(unknown) != schema.CodeNotFound || s.Membership.Get() == nil {
 		return card.Person, unknown
 	}
-	m, err := s.current(ctx)
-	if err != nil {
-		return identity.PersonID{}, err
-	}
-	listings, err := s.all(ctx, memberlist.Search{Tags: m.Secret.Tags(who)})
-	var found []identity.PersonID
-	for _, e := range listings {
-		if name := nameIn(m, e); name != "" && strings.EqualFold(name, input.NormalName(who)) {
-			found = append(found, e.Person)
-		}
-	}
+	found, err := s.Called(ctx, who)
 	switch {
 	case err != nil:
 		return identity.PersonID{}, err
@@ -141,6 +122,28 @@ func (s *Service) Resolve(ctx context.Context, who string) (identity.PersonID, e
 	}
 	return found[0], nil
 }
+
+// Called returns the people on the list who have a whole name.
+func (s *Service) Called(ctx context.Context, name string) (found []identity.PersonID, _ error) {
+	m, err := s.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listings, err := s.namesakes(ctx, m, name)
+	for _, e := range listings {
+		found = append(found, e.Person)
+	}
+	return found, err
+}
+
+// namesakes returns the listings that have a whole name, whether or not their people are suspended.
+func (s *Service) namesakes(ctx context.Context, m Membership, name string) ([]*memberlist.Entry, error) {
+	listings, err := s.all(ctx, memberlist.Search{Tags: m.Secret.Tags(name)})
+	return slices.DeleteFunc(listings, func(e *memberlist.Entry) bool { return name == "" || nameKey(nameIn(m, e)) != nameKey(name) }), err
+}
+
+// nameKey is the same for two names of people or teams that differ only in case.
+func nameKey(name string) string { return strings.ToLower(input.NormalName(name)) }
 
 // NameOf returns this person's own name for someone, or else the list's, or else nothing.
 func (s *Service) NameOf(ctx context.Context, person identity.PersonID) string {

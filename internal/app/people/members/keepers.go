@@ -65,6 +65,9 @@ func (s *Service) Suspend(ctx context.Context, req schema.SuspendRequest) (schem
 		return schema.Suspension{}, err
 	}
 	person, err := s.Resolve(ctx, req.Who)
+	if err == nil {
+		err = s.checkMaySuspend(ctx, person)
+	}
 	if err != nil {
 		return schema.Suspension{}, err
 	}
@@ -147,7 +150,7 @@ func (s *Service) awaitSuspension(ctx context.Context, person identity.PersonID,
 			WithHint("each needs another of its devices online, and all that can let people in; run this again then")
 	}
 	return out, schema.Errorf(schema.CodeTimeout, "the suspension is confirmed in every space of %d community peers, but %d did not answer and may host others", tally.Answered, tally.Peers-tally.Answered).
-		WithHint("those take it up when they are back; run this again to see how far it has come")
+		WithHint("those take it up when they are back, and `harborline network health` names them; if one has left for good, two operators end the wait with `harborline network expel`")
 }
 
 func describeExposure(e mesh.Exposure) (left []string) {
@@ -205,7 +208,9 @@ func (s *Service) resolveKeepers(ctx context.Context, names []string) (keepers [
 	barred = slices.Clone(s.charter().Barred)
 	for _, who := range names {
 		card, err := s.Names.Grantee(who)
-		if err == nil {
+		if err == nil && s.Secrecy(card.Person) == Source {
+			err = errSource()
+		} else if err == nil {
 			card, err = s.Reach.FreshCard(ctx, card.Person.String())
 		}
 		if err != nil {

@@ -27,8 +27,12 @@ const (
 	tokenPause = 2 * time.Second
 	// healthWait bounds a keeper's question about the network.
 	healthWait = time.Minute
-	// recordsWait is how long a host that is fetching a space's records waits for them before it signs.
+	// ownerWait is how long an owner's device leaves a suspension to the hosts.
+	ownerWait = 15 * time.Second
+	// recordsWait is how long a device that is fetching the records of a space without hosts waits for them before it signs.
 	recordsWait = 10 * time.Second
+	// leaseWait is how long a peer that is cut off from a space's hosts waits before it looks whether it still serves. The default lease is over by then.
+	leaseWait = 65 * time.Second
 	// atOnce is how many people an import deals with at a time.
 	atOnce = 8
 )

@@ -59,6 +59,9 @@ type Service struct {
 	Invitations *invitations.Service
 	Teams       *teams.Service
 
+	// Secrecy says whether a person is one of this person's sources.
+	Secrecy func(identity.PersonID) Secrecy
+
 	Files
 	// Lapsed rings when the list has changed, which may have left a lapse.
 	Lapsed await.Bell
@@ -67,6 +70,8 @@ type Service struct {
 
 	// renewing is set while this person's own listing is being looked up.
 	renewing atomic.Bool
+	// importing keeps two imports from inviting the same people.
+	importing await.Mutex
 }
 
 // Files are what a home keeps about the list.
@@ -209,7 +214,7 @@ func (s *Service) Start(_ context.Context, req schema.CooperativeRequest) (schem
 		return schema.Cooperative{}, err
 	}
 	m := Membership{Name: name, First: first.Bytes(), Secret: identity.NewSeed()}
-	own, err := s.signListing(m, first.ID(), s.Device.Person(), s.Home.Settings.Get().Name, 0)
+	own, err := s.signListing(m, s.Home.Settings.Get().Name, memberlist.Statement{Under: first.ID(), Person: s.Device.Person()})
 	if err != nil {
 		return schema.Cooperative{}, err
 	}
@@ -218,9 +223,13 @@ func (s *Service) Start(_ context.Context, req schema.CooperativeRequest) (schem
 	return s.Show(), err
 }
 
-func (s *Service) signListing(m Membership, list memberlist.ID, person identity.PersonID, name string, number uint64) (*memberlist.Entry, error) {
-	statement := memberlist.Statement{Kind: memberlist.Listing, Under: list, Person: person, Number: number, Time: time.Now().UnixMilli()}
-	statement.Name, statement.Tags = m.Secret.Seal(person, name)
+// signListing completes a statement that names the list and the person.
+func (s *Service) signListing(m Membership, name string, statement memberlist.Statement) (*memberlist.Entry, error) {
+	if s.Secrecy(statement.Person) == Source {
+		return nil, errSource()
+	}
+	statement.Kind, statement.Time = memberlist.Listing, time.Now().UnixMilli()
+	statement.Name, statement.Tags = m.Secret.Seal(statement.Person, name)
 	return memberlist.Sign(statement, s.Device)
 }
 
@@ -259,6 +268,12 @@ func (s *Service) Show() schema.Cooperative {
 		out.Questions = append(out.Questions, q.MemberQuestion)
 	}
 	return out
+}
+
+// IsSuspended reports whether this person is suspended now, as far as this device has heard.
+func (s *Service) IsSuspended() bool {
+	m := s.Membership.Get()
+	return m != nil && s.isSuspended(m)
 }
 
 func (s *Service) isSuspended(m *Membership) bool {

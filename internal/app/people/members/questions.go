@@ -185,19 +185,25 @@ func (s *Service) questionsIn(space authority.SpaceID) (all []question) {
 	}
 	names, place := s.Names.In(space), s.Catalog.ScopePath(catalog.RootOf(space))
 	add := func(kind schema.MemberQuestionKind, about any, text string, accept func(context.Context, schema.MemberAnswer) (schema.MemberDecision, error)) {
-		id := codec.FormatID(sha256.Sum256(codec.Marshal([]any{space, about})))
+		id := questionID(space, about)
 		if declined, _ := s.Declined.Lookup(id); !declined {
 			all = append(all, question{schema.MemberQuestion{ID: id, Kind: kind, Text: text}, accept})
 		}
 	}
 	for _, f := range fallout {
-		var lost []authority.RecordID
+		lost := s.withoutSuspended(space, f.Lost)
 		var clauses []string
-		for _, grant := range f.Lost {
-			lost, clauses = append(lost, grant.ID), append(clauses, grant.Text(apitypes.Words(names)))
+		for _, grant := range lost {
+			clauses = append(clauses, grant.Text(apitypes.Words(names)))
 		}
-		add(schema.QuestionRestore, lost, fmt.Sprintf("The keepers have suspended %s, and these lost their access in %q with them: %s. Accept to grant it again in your own name.",
-			names.Of(f.Person.String()), place, strings.Join(clauses, "; ")), s.restore(space, lost))
+		text := "The keepers have suspended %s, and these lost their access in %q with them: %s."
+		if !f.Suspended {
+			text = "%s stopped leading %q on a device that had not heard whom they had added, so these lost their place too: %s."
+		}
+		if len(lost) > 0 {
+			add(schema.QuestionRestore, grantIDs(lost), fmt.Sprintf(text+" Accept to grant it again in your own name.",
+				names.Of(f.Person.String()), place, strings.Join(clauses, "; ")), s.restore(space, lost))
+		}
 	}
 	for _, owner := range owners {
 		add(schema.QuestionWarning, []any{owner, s.Suspensions(owner)}, fmt.Sprintf(
@@ -208,18 +214,56 @@ func (s *Service) questionsIn(space authority.SpaceID) (all []question) {
 			"The keepers have suspended %s, who is still a trustee of %q and so has a say in who owns it. Name other trustees, to which the present ones have to agree.", names.Of(trustee.String()), place), nil)
 	}
 	for _, grant := range leaderless {
-		add(schema.QuestionWarning, grant.ID, fmt.Sprintf("The team %q has no lead left in %q, so those who leave it keep their access there. Remove the team, and then let it in again if you wish.",
+		add(schema.QuestionWarning, grant.ID, fmt.Sprintf("The team %q has no lead left in %q, so those who leave it keep their access there. Let the team in again by a present lead's card, or remove it.",
 			names.Of(grant.Team.String()), names.Of(grant.Scope.String())), nil)
 	}
 	return all
 }
 
-// restore grants again what some grants gave, if a suspension is still all that ends them.
-func (s *Service) restore(space authority.SpaceID, lost []authority.RecordID) func(context.Context, schema.MemberAnswer) (schema.MemberDecision, error) {
-	return func(ctx context.Context, _ schema.MemberAnswer) (schema.MemberDecision, error) {
-		restored, err := s.Access.Restore(ctx, space, lost)
-		text := fmt.Sprintf("%d of the %d grants were made again.", restored, len(lost))
-		return schema.MemberDecision{Text: text}, err
+func questionID(space authority.SpaceID, about any) string {
+	return codec.FormatID(sha256.Sum256(codec.Marshal([]any{space, about})))
+}
+
+// settle keeps a question from being asked again.
+func (s *Service) settle(id string) error {
+	return s.Declined.Edit(func(declined map[string]bool) error {
+		declined[id] = true
+		return nil
+	})
+}
+
+func grantIDs(grants []authority.Grant) (ids []authority.RecordID) {
+	for _, grant := range grants {
+		ids = append(ids, grant.ID)
+	}
+	return ids
+}
+
+// withoutSuspended drops the grants whose person has been suspended since. A space has no record of that if they were dead by then.
+func (s *Service) withoutSuspended(space authority.SpaceID, grants []authority.Grant) []authority.Grant {
+	lifts := map[authority.RecordID]uint64{}
+	_ = s.Node.Graph(space, func(g *authority.Graph) { // One that has gone asks nothing.
+		for _, grant := range grants {
+			lifts[grant.ID] = g.Record(grant.ID).Lifts()
+		}
+	})
+	return slices.DeleteFunc(grants, func(grant authority.Grant) bool { return lifts[grant.ID] < s.Suspensions(grant.To.Person) })
+}
+
+// restore grants again what some grants of the fallout gave, but not to those who have left their team since.
+func (s *Service) restore(space authority.SpaceID, lost []authority.Grant) func(context.Context, schema.MemberAnswer) (schema.MemberDecision, error) {
+	return func(ctx context.Context, _ schema.MemberAnswer) (out schema.MemberDecision, _ error) {
+		leavers, err := s.Teams.Leavers(ctx, space, lost)
+		if err != nil {
+			return out, err
+		}
+		hasLeft := func(id authority.RecordID) bool { return slices.Contains(leavers, id) }
+		restored, err := s.Access.Restore(ctx, space, slices.DeleteFunc(grantIDs(lost), hasLeft))
+		if out.Text = fmt.Sprintf("%d of the %d grants were made again.", restored, len(lost)); len(leavers) > 0 && !apitypes.Failed(err) {
+			out.Text += fmt.Sprintf(" %d were to people who have left their team.", len(leavers))
+			err = cmp.Or(err, s.settle(questionID(space, slices.DeleteFunc(grantIDs(lost), func(id authority.RecordID) bool { return !hasLeft(id) }))))
+		}
+		return out, err
 	}
 }
 
@@ -234,12 +278,6 @@ func (s *Service) Answer(ctx context.Context, answer schema.MemberAnswer) (out s
 	}
 	q := found[0]
 	a, isNotice := s.Asked.Lookup(q.ID)
-	settle := func() error {
-		return s.Declined.Edit(func(declined map[string]bool) error {
-			declined[q.ID] = true
-			return nil
-		})
-	}
 	switch {
 	case answer.Accept && q.accept == nil:
 		return out, schema.Errorf(schema.CodeInvalid, "that is a warning, with nothing to accept").WithHint("decline it once you have seen to it")
@@ -248,12 +286,12 @@ func (s *Service) Answer(ctx context.Context, answer schema.MemberAnswer) (out s
 			return out, err
 		}
 	case !isNotice:
-		return schema.MemberDecision{Text: "Declined."}, settle()
+		return schema.MemberDecision{Text: "Declined."}, s.settle(q.ID)
 	default:
 		out.Text = "Declined. The sender is not told."
 	}
 	if a.Lapse != nil { // Other peers will tell of it too.
-		err = cmp.Or(err, settle())
+		err = cmp.Or(err, s.settle(q.ID))
 	}
 	return out, cmp.Or(err, s.Asked.Delete(q.ID))
 }

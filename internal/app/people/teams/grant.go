@@ -75,6 +75,9 @@ func (s *Service) Grant(ctx context.Context, req schema.TeamGrantRequest) (out s
 	if err == nil {
 		err = s.checkGrant(c, scope, level)
 	}
+	if err == nil { // It must know who has been put out.
+		err = s.Access.AwaitCaughtUp(scope.Space)
+	}
 	if err != nil {
 		return out, err
 	}
@@ -83,17 +86,29 @@ func (s *Service) Grant(ctx context.Context, req schema.TeamGrantRequest) (out s
 		places = append(places, authority.Place{Person: l.Card.Person, Lead: true})
 	}
 	out.Name, out.People = c.Name, describePlaces(places, s.Names.In(team))
+	out.KeptOut = describePlaces(s.keptOut(append(s.places(team), places...), scope, level), s.Names.In(scope.Space))
 	_ = s.Node.Graph(team, func(g *authority.Graph) { out.Own = g.At(0).Chain().Person() == s.Device.Person() }) // A card has no space.
 	if out, err = sealed(out, c.Team, req); err != nil || req.DryRun {
 		return out, err
 	}
-	if err := s.Catalog.WriteNote(scope, note.Team{ID: c.Team, Name: c.Name}); err != nil {
+	if err := s.Catalog.WriteNote(scope, note.Team{ID: c.Team, Name: c.Name, Hosts: c.Hosts}); err != nil {
 		return out, err
 	}
 	if err = s.grantLeads(ctx, c, scope, level); apitypes.Failed(err) {
 		return out, err
 	}
 	return out, cmp.Or(err, apitypes.DoneHere(s.addPlaces(ctx, mirror{team, scope.Space}, nil)))
+}
+
+// keptOut returns those of some places that a scope would not take, since their people were put out of it by name.
+func (s *Service) keptOut(places []authority.Place, scope vault.Scope, level authority.Level) (out []authority.Place) {
+	_ = s.Node.Graph(scope.Space, func(g *authority.Graph) { // It has just been found.
+		out = slices.DeleteFunc(places, func(p authority.Place) bool {
+			return !g.IsPutOut(authority.Terms{To: authority.Audience{Person: p.Person}, Scope: scope.ID, Level: level, CanShare: p.Lead})
+		})
+	})
+	slices.SortFunc(out, func(a, b authority.Place) int { return codec.CompareIDs(a.Person, b.Person) })
+	return out
 }
 
 func (s *Service) checkGrant(c card, scope vault.Scope, level authority.Level) error {
@@ -111,7 +126,7 @@ func (s *Service) checkGrant(c card, scope vault.Scope, level authority.Level) e
 // grantLeads fails only if no lead has a grant. One who has lets in the others.
 func (s *Service) grantLeads(ctx context.Context, c card, scope vault.Scope, level authority.Level) error {
 	var failure error
-	led := false
+	led, barred := false, false
 	for _, l := range c.Leads {
 		if slices.ContainsFunc(s.grantsOf(c.Team, scope.Space), func(grant authority.Grant) bool {
 			return grant.Scope == scope.ID && grant.CanShare && grant.To.Person == l.Card.Person
@@ -120,7 +135,10 @@ func (s *Service) grantLeads(ctx context.Context, c card, scope vault.Scope, lev
 			continue
 		}
 		lifts, err := s.Access.LiftsIn(ctx, scope.Space, l.Card.Person, true)
-		if err == nil {
+		if err == nil && len(s.keptOut([]authority.Place{{Person: l.Card.Person, Lead: true}}, scope, level)) > 0 {
+			barred = true
+			continue
+		} else if err == nil {
 			err = s.Access.Give(ctx, access.Pass{
 				Space: scope.Space, Card: l.Card, Terms: authority.Terms{Scope: scope.ID, Level: level, CanShare: true, Team: c.Team, Nonce: l.Place, Lifts: lifts},
 			})
@@ -129,6 +147,9 @@ func (s *Service) grantLeads(ctx context.Context, c card, scope vault.Scope, lev
 	}
 	if led {
 		return apitypes.DoneHere(failure)
+	} else if failure == nil && barred {
+		return schema.Errorf(schema.CodeForbidden, "nothing was done: each of the team's leads was removed there, or given less than a lead has").
+			WithHint("if one of them is to come back, first give them that level with `harborline grant --can-share`")
 	}
 	return failure
 }
@@ -142,7 +163,7 @@ func (s *Service) toRevoke(space authority.SpaceID, text string) (authority.Team
 	names, teams := s.Catalog.TeamNames(space), s.teamsIn(space)
 	found := input.WithPrefix(teams, text)
 	for _, team := range teams {
-		if names[team.String()] == input.NormalName(text) {
+		if own, held := s.spaceOf(team); names[team.String()] == input.NormalName(text) || held && s.name(own) == input.NormalName(text) { // It may have been renamed.
 			found = append(found, team)
 		}
 	}

@@ -96,7 +96,7 @@ func (s *Service) addPlaces(ctx context.Context, m mirror, only *identity.Person
 	})
 	if err != nil || len(missing) == 0 {
 		return err
-	} else if err := cmp.Or(s.Access.AwaitCaughtUp(m.team), s.Access.AwaitCaughtUp(m.space), s.checkOwners(m.team)); err != nil {
+	} else if err := cmp.Or(s.Access.AwaitCaughtUp(m.team), s.Access.AwaitCaughtUp(m.space), s.checkOwners(ctx, m.team)); err != nil {
 		return err
 	}
 	failures := make([]error, len(missing))
@@ -108,13 +108,33 @@ func (s *Service) addPlaces(ctx context.Context, m mirror, only *identity.Person
 	return cmp.Or(failures...)
 }
 
+// renewPlaces is addPlaces, and then ends the old grants of those whose place has changed. That waits for a lead's device
+// that has caught up, since a person's work would not count across a gap between the two.
+func (s *Service) renewPlaces(ctx context.Context, m mirror, only *identity.PersonID) error {
+	err := s.addPlaces(ctx, m, only)
+	if err != nil && apitypes.Error(err).Code == schema.CodeUnavailable || !s.leads(m.team) && s.isLed(m) {
+		return err
+	}
+	return cmp.Or(err, s.endPlaces(m, all))
+}
+
+// isLed reports whether one of a team's present leads is a lead in the space.
+func (s *Service) isLed(m mirror) bool {
+	places := s.places(m.team)
+	return slices.ContainsFunc(s.grantsOf(m.team.Team(), m.space), func(grant authority.Grant) bool {
+		return grant.CanShare && slices.ContainsFunc(places, func(p authority.Place) bool { return p.Lead && p.Person == grant.To.Person })
+	})
+}
+
 // checkOwners refuses a team with a suspended owner, who could still put anyone in it.
-func (s *Service) checkOwners(team authority.SpaceID) error {
-	places := s.places(team)
-	for _, owner := range places {
-		lifted := func(p authority.Place) bool { return p.Person == owner.Person && p.Lifts >= s.Suspensions(p.Person) }
-		if owner.ID == owner.Person && !slices.ContainsFunc(places, lifted) {
+func (s *Service) checkOwners(ctx context.Context, team authority.SpaceID) error {
+	for _, owner := range s.places(team) {
+		if owner.ID != owner.Person {
+			continue
+		} else if _, err := s.Access.Lifts(ctx, owner.Person); schema.CodeOf(err) == schema.CodeForbidden {
 			return schema.Errorf(schema.CodeForbidden, "an owner of the team is suspended, so nobody new is let into its spaces").WithHint("replace them with `harborline owner`")
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -153,8 +173,9 @@ func (s *Service) PassOn(ctx context.Context, teams ...authority.SpaceID) (err e
 func (s *Service) Run(ctx context.Context) {
 	additions := upkeep.NewQueue() // Taking away never waits for those.
 	s.Life.Go(func(ctx context.Context) {
-		s.follow(ctx, additions, addPause, func(m mirror) {
-			err := cmp.Or(s.addPlaces(ctx, m, nil), s.endPlaces(m, all))
+		s.follow(ctx, additions, addPause, func(authority.SpaceID) {}, func(m mirror) {
+			s.Life.LogFailure("noting a team's space", s.noteWhereabouts(m.space))
+			err := s.renewPlaces(ctx, m, nil)
 			if err != nil && ctx.Err() == nil && s.Access.IsCaughtUp(m.space) && apitypes.Error(err).Code == schema.CodeUnavailable { // No event tells when that is over.
 				time.AfterFunc(retryPause, func() { additions.Mark(m.space) })
 			}
@@ -164,14 +185,15 @@ func (s *Service) Run(ctx context.Context) {
 		})
 	})
 	s.Due.MarkAll()
-	s.follow(ctx, s.Due, endPause, func(m mirror) {
+	changed := func(space authority.SpaceID) { s.Life.LogFailure("noting a team's space", s.noteWhereabouts(space)) }
+	s.follow(ctx, s.Due, endPause, changed, func(m mirror) {
 		s.Life.LogFailure("taking a team's leavers out", s.endPlaces(m, leavers))
 		additions.Mark(m.space)
 	})
 }
 
-// follow calls tend for each mirror of which either space has been marked, after a random part of a pause.
-func (s *Service) follow(ctx context.Context, due *upkeep.Queue, pause time.Duration, tend func(mirror)) {
+// follow calls changed for each space that has been marked, and tend for each mirror that has one, after a random part of a pause.
+func (s *Service) follow(ctx context.Context, due *upkeep.Queue, pause time.Duration, changed func(authority.SpaceID), tend func(mirror)) {
 	letIn := map[authority.SpaceID][]authority.TeamID{}
 	for {
 		select {
@@ -181,6 +203,7 @@ func (s *Service) follow(ctx context.Context, due *upkeep.Queue, pause time.Dura
 		}
 		marked := due.Take(s.Node.Spaces)
 		for _, space := range marked {
+			changed(space)
 			if letIn[space] = s.teamsIn(space); len(letIn[space]) == 0 {
 				delete(letIn, space)
 			}

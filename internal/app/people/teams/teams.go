@@ -44,6 +44,8 @@ type Service struct {
 
 	// Suspensions returns the number of a person's last suspension that this device has heard of.
 	Suspensions func(identity.PersonID) uint64
+	// IsSuspended reports whether this person is suspended now.
+	IsSuspended func() bool
 
 	// Due has the spaces whose records have changed, or have become current.
 	Due *upkeep.Queue
@@ -193,22 +195,38 @@ func (s *Service) give(ctx context.Context, team authority.SpaceID, pass access.
 	return s.Access.Give(ctx, pass)
 }
 
-// Enter puts a person in a team, unless they are in it, for a file or for the invitation that an offer stands for.
-// Nobody has just named the person, so it does not undo their removal.
-func (s *Service) Enter(ctx context.Context, team authority.SpaceID, card identity.Card, offer *authority.Offer) error {
-	if slices.ContainsFunc(s.places(team), func(p authority.Place) bool { return p.Person == card.Person }) {
+// Invited is the invitation by which a person enters a team.
+type Invited struct {
+	authority.Offer
+	// Namesakes are the members of the name that it was made out to. It may be a spare link of one of them.
+	Namesakes []identity.PersonID
+}
+
+// Enter puts a person in a team, unless they are in it, for a file or for an invitation.
+// Nobody has been shown the person's removal, so it undoes none, whenever that was.
+func (s *Service) Enter(ctx context.Context, team authority.SpaceID, card identity.Card, by *Invited) error {
+	if s.Has(team, card.Person) {
 		return nil
 	} else if err := s.Access.AwaitCaughtUp(team); err != nil {
 		return err
 	}
-	terms, name := authority.Terms{To: authority.Audience{Person: card.Person}, Scope: team.Root(), Level: authority.Write}, s.name(team)
+	termsOf := func(person identity.PersonID) authority.Terms {
+		return authority.Terms{To: authority.Audience{Person: person}, Scope: team.Root(), Level: authority.Write}
+	}
+	terms, name := termsOf(card.Person), s.name(team)
 	return s.give(ctx, team, access.Pass{Card: card, Terms: terms, Check: func(g *authority.Graph) error {
-		seen := cmp.Or(offer, &authority.Offer{Seen: []authority.RecordID{authority.RecordID(team)}})
-		if g.Undoes(*seen, terms) || offer != nil && g.Lapsed(*offer, s.Device.Person(), terms) {
+		outSince := func(namesake identity.PersonID) bool { return g.Undoes(by.Offer, termsOf(namesake)) }
+		if g.Undoes(authority.Offer{Seen: []authority.RecordID{authority.RecordID(team)}}, terms) ||
+			by != nil && (g.Lapsed(by.Offer, s.Device.Person(), terms) || slices.ContainsFunc(by.Namesakes, outSince)) {
 			return schema.Errorf(schema.CodeForbidden, "they were taken out of the team %q", name).WithHint("`harborline team add` lets them back in")
 		}
 		return nil
 	}})
+}
+
+// Has reports whether a person is in a team.
+func (s *Service) Has(team authority.SpaceID, person identity.PersonID) bool {
+	return slices.ContainsFunc(s.places(team), func(p authority.Place) bool { return p.Person == person })
 }
 
 // Add puts a person in a team, or changes whether they lead it, and then does the same in the team's spaces.
@@ -232,9 +250,9 @@ func (s *Service) Add(ctx context.Context, req schema.TeamMemberRequest) (schema
 	out, unfinished := s.finish(ctx, team, card.Person, req.Waiting)
 	if !req.Lead && slices.ContainsFunc(s.places(team), func(p authority.Place) bool { return p.Person == card.Person && p.Lead }) {
 		return out, schema.Errorf(schema.CodeForbidden, "they are still a lead").WithHint("that can be ended by whoever made them one, or by an owner of the team")
-	} else if shut := s.spacesWhere(team, card.Person, false); unfinished == nil && shut != "" {
+	} else if shut := s.shutTo(team, card.Person); unfinished == nil && shut != "" {
 		return out, schema.Errorf(schema.CodeForbidden, "they are in the team, but not in %s", shut).
-			WithHint("an admin has removed them there, or you are no lead there yet; an admin can let them in")
+			WithHint("they were removed or given less there, or you are no lead there yet; an admin can let them in")
 	} else if req.Lead && err == nil && unfinished == nil && !req.NoWait {
 		return out, s.awaitEquipped(ctx, team, card.Person, time.Duration(req.Timeout))
 	}
@@ -251,7 +269,7 @@ func (s *Service) Remove(ctx context.Context, req schema.TeamMemberRequest) (sch
 	if err != nil {
 		return schema.TeamChange{}, err
 	}
-	name := s.name(team)
+	name, targets := s.name(team), s.spacesOf(team)
 	_, err = s.Access.Revoke(ctx, schema.RevokeRequest{Who: person.String(), Scope: team.String(), KeepInvitees: true, Waiting: req.Waiting})
 	if known, _ := catalog.InGraph(s.Node, team, func(g *authority.Graph) (bool, error) { return g.Knows(person), nil }); known && schema.CodeOf(err) == schema.CodeNotFound {
 		err = nil
@@ -259,9 +277,12 @@ func (s *Service) Remove(ctx context.Context, req schema.TeamMemberRequest) (sch
 		return schema.TeamChange{}, err
 	}
 	out, unfinished := s.finish(ctx, team, person, req.Waiting)
-	out.Name = name
-	if open := s.spacesWhere(team, person, true); unfinished == nil && open != "" && person != s.Device.Person() {
-		return out, schema.Errorf(schema.CodeForbidden, "they are out of the team, but have another way into %s", open).
+	if out.Name = name; person == s.Device.Person() {
+		return out, cmp.Or(err, unfinished)
+	}
+	var open []string
+	if open, out.Unseen = s.openTo(targets, person); unfinished == nil && len(open) > 0 {
+		return out, schema.Errorf(schema.CodeForbidden, "they are out of the team, but have another way into %s", strings.Join(open, ", ")).
 			WithHint("`harborline who` shows it, and `harborline revoke` ends it")
 	}
 	return out, cmp.Or(err, unfinished)
@@ -277,7 +298,29 @@ func (s *Service) Named(scope string) (authority.SpaceID, bool) {
 	return found.Space, is
 }
 
-// TakeOut ends in a team's spaces the access of people who have just been revoked in its own.
+// Members returns a team's people.
+func (s *Service) Members(team authority.SpaceID) (people []identity.PersonID) {
+	for _, place := range s.places(team) {
+		people = append(people, place.Person)
+	}
+	return slices.Compact(people)
+}
+
+// Opens names the spaces and groups that a team is in.
+func (s *Service) Opens(team authority.SpaceID) (paths []string) {
+	for _, held := range s.describe(team).Scopes {
+		paths = append(paths, held.Path)
+	}
+	return paths
+}
+
+// Disband takes the people of a team that has just been deleted out of its spaces.
+func (s *Service) Disband(ctx context.Context, team authority.SpaceID, w schema.Waiting) error {
+	_, err := s.finish(ctx, team, everyone, w)
+	return err
+}
+
+// TakeOut ends in a team's spaces the access of people who have just lost their place in its own.
 func (s *Service) TakeOut(ctx context.Context, team authority.SpaceID, people []string, w schema.Waiting) error {
 	for _, id := range people {
 		person, _ := identity.ParsePersonID(id) // It was formatted just now.
@@ -288,12 +331,12 @@ func (s *Service) TakeOut(ctx context.Context, team authority.SpaceID, people []
 	return nil
 }
 
-// spacesWhere names the spaces in which a person can, or cannot, read something that a team was given.
-func (s *Service) spacesWhere(team authority.SpaceID, person identity.PersonID, reads bool) string {
+// shutTo names the spaces in which a person cannot read something that a team was given.
+func (s *Service) shutTo(team authority.SpaceID, person identity.PersonID) string {
 	var names []string
 	for _, space := range s.spacesOf(team) {
 		if found, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) { // An unknown space has no grants.
-			return slices.ContainsFunc(g.TeamGrants(team.Team()), func(grant authority.Grant) bool { return g.Level(person, grant.Scope) >= authority.Read == reads }), nil
+			return slices.ContainsFunc(g.TeamGrants(team.Team()), func(grant authority.Grant) bool { return g.Level(person, grant.Scope) < authority.Read }), nil
 		}); found {
 			names = append(names, s.spaceName(space))
 		}
@@ -302,9 +345,30 @@ func (s *Service) spacesWhere(team authority.SpaceID, person identity.PersonID, 
 	return strings.Join(names, ", ")
 }
 
+// openTo names those of some spaces to which a person has a route left, and those with groups whose people this device is not shown.
+func (s *Service) openTo(spaces []authority.SpaceID, person identity.PersonID) (open, unseen []string) {
+	for _, space := range spaces {
+		name := s.spaceName(space)
+		_ = s.Node.Graph(space, func(g *authority.Graph) { // One that has gone is reported as unfinished.
+			view := s.Catalog.ViewOf(g)
+			if routes, _ := view.Remaining(g, nil, person, space.Root()); len(routes) > 0 || slices.Contains(g.Owners(), person) { // Only a cut can be at fault.
+				open = append(open, name)
+			} else if slices.ContainsFunc(g.Scopes(), view.Closed) {
+				unseen = append(unseen, name)
+			}
+		})
+	}
+	slices.Sort(open)
+	slices.Sort(unseen)
+	return open, unseen
+}
+
 func (s *Service) spaceName(space authority.SpaceID) string {
 	return cmp.Or(s.Catalog.LastName(space), schema.Names(nil).Of(space.String()))
 }
+
+// everyone stands for all of a team's people.
+var everyone identity.PersonID
 
 // finish takes a change of one person's place into the team's spaces, all at once, and waits until what it took away is confirmed.
 func (s *Service) finish(ctx context.Context, team authority.SpaceID, person identity.PersonID, w schema.Waiting) (out schema.TeamChange, _ error) {
@@ -327,16 +391,16 @@ func (s *Service) finishIn(ctx context.Context, m mirror, person identity.Person
 		return err
 	}
 	self := person == s.Device.Person()
-	if s.Catalog.Membership(m.space) != authority.Member && !self {
+	if s.Catalog.Membership(m.space) != authority.Member && !self && person != everyone {
 		return schema.Errorf(schema.CodeForbidden, "you are no longer in that space")
 	}
 	var behind error
 	if !w.NoWait { // Another lead's grant may be on its way.
 		behind = s.Access.AwaitCaughtUp(m.space)
 	}
-	err := cmp.Or(s.endPlaces(m, leavers), s.addPlaces(ctx, m, &person), s.endPlaces(m, all), behind)
-	if err == nil && !self && len(s.ended(m, func(p identity.PersonID) bool { return p == person })) > 0 {
-		err = schema.Errorf(schema.CodeForbidden, "you are no lead there")
+	err := cmp.Or(s.endPlaces(m, leavers), s.renewPlaces(ctx, m, &person), behind)
+	if err == nil && !self && len(s.ended(m, func(p identity.PersonID) bool { return p == person || person == everyone })) > 0 {
+		err = schema.Errorf(schema.CodeForbidden, "you are no lead there, so it takes one who is, or an admin of that space")
 	}
 	if cuts := slices.DeleteFunc(slices.Clone(s.Ledger.PendingIn(m.space)), func(r *authority.Record) bool { return !r.IsCut() }); len(cuts) > 0 {
 		_, unconfirmed := s.Ledger.ConfirmRecords(ctx, catalog.RootOf(m.space), w, cuts...)

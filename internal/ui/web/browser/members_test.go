@@ -53,6 +53,8 @@ func TestAKeeperImportsATeamLetsItInAndSuspendsOneOfIt(t *testing.T) {
 	a.click("Who can see this")
 	a.see("This space follows your list of members")
 	a.click("Add a team")
+	a.until(`() => document.querySelector('dialog select[name=team]')?.validity.valueMissing`)
+	a.set("team", must(kim.Teams(t.Context()))(t)[0].Space)
 	a.submit("Add")
 	a.see("The team desk", "as one of the team desk")
 	a.inspect("team-access")

@@ -8,14 +8,14 @@ import { latestAnswer } from './latest.js';
 import { describeSuspension, offboard } from './offboard.js';
 import { pages, reviewKinds } from './registry.js';
 import { aboutAccess, changed, fromStore, isMe, live, store } from './store.js';
-import { button, checkbox, copyBox, dialog, field, input, pasteBox, primary, reviewCard, tabs, toast } from './ui.js';
+import { button, checkbox, copyBox, dialog, field, input, paged, pasteBox, primary, reviewCard, tabs, toast } from './ui.js';
 import { count, explain, levels, list, scopeHref } from './words.js';
 
 /**
  * @typedef {{id: string, kind: 'join' | 'suspend' | 'keepers' | 'restore' | 'warning', text: string}} Question
  * @typedef {{list: string, name: string, link: string, current: boolean, keeper: boolean, suspended: boolean, gateway: string, questions: Question[]}} Cooperative
  * @typedef {{person: string, name: string, contact: string, keeper: boolean, suspended: boolean}} Member
- * @typedef {{members: {name: string, problem: string}[], new_teams: string[], invited: number, file?: string}} Imported
+ * @typedef {{members: {name: string, teams: string[], person: string, before?: 'listed' | 'invited', problem: string}[], new_teams: string[], invited: number, file?: string}} Imported
  */
 
 /** @returns {Cooperative} */
@@ -134,6 +134,12 @@ async function encoded(file) {
   return btoa(Array.from(new Uint8Array(await file.arrayBuffer()), (byte) => String.fromCharCode(byte)).join(''));
 }
 
+/** @param {Imported['members'][number]} member */
+function plannedRow({ name, teams, person, before, problem }) {
+  const fate = before ? `They are ${before} already.` : person ? `By the card of ${person.slice(0, 12)}.` : 'To be invited.';
+  return h('li.row', h('span.what', h('strong', named(name), teams.map((team) => h('span.tag', named(team)))), h('small', problem ? explain({ message: problem }) : fate)));
+}
+
 async function importFile() {
   /** @type {{file: string, expires: string} | undefined} */
   let request;
@@ -148,7 +154,8 @@ async function importFile() {
   const done = plan && await dialog({
     title: `Import ${count(plan.members.length, 'person', 'people')}?`,
     action: 'Import',
-    body: [h('p', `${plan.members.length - plan.invited} will be listed by their cards, and ${plan.invited} invited. The first is `, named(plan.members[0].name), '.'),
+    body: [h('p', `${plan.members.filter((m) => m.person).length} will be listed by their cards, and ${plan.invited} get a link.`),
+      paged(h('ul.rows'), plan.members, plannedRow, {}),
       plan.new_teams.length > 0 && h('p', 'These teams will be made, with you as their lead: ', named(list(plan.new_teams)), '.')],
     submit: () => call('members/import', request),
   });
@@ -159,7 +166,7 @@ async function importFile() {
   await dialog({
     title: 'Imported',
     body: [done.members.filter((m) => m.problem).map((m) => banner('warn', [named(m.name), ': ', explain({ message: m.problem })])),
-      file ? [h('p', 'Download the invitations now, since they are not kept. Send each person their own, privately.'), primary('Download the invitations', download)] : h('p', 'Their devices are being told.')],
+      file ? [h('p', 'Send each person their own invitation, privately. Importing the file again gives the unused ones again.'), primary('Download the invitations', download)] : h('p', 'Their devices are being told.')],
   });
 }
 

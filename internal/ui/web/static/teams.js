@@ -13,11 +13,21 @@ import { explain, levels, list, place, scopeHref } from './words.js';
 /**
  * @typedef {{person: string, name: string, lead: boolean}} Person
  * @typedef {{team: string, space: string, name: string, lead: boolean, card: string, members: Person[], scopes: {scope: string, path: string, level: keyof typeof levels}[]}} Team
- * @typedef {{name: string, own: boolean, people: Person[], digest: string}} Change
+ * @typedef {{name: string, own: boolean, people: Person[], kept_out: Person[], digest: string}} Change
  */
 
 /** People choose their own names, so each has the start of their key. */
 const people = (/** @type {Person[]} */ some) => named(list(some.map((p) => `${p.name || 'Unnamed'} (${p.person.slice(0, 12)})`)) || 'nobody');
+
+const byCard = 'card';
+
+/**
+ * A list that has nothing chosen in advance, and needs a choice. Only where it has nothing but the card is that chosen.
+ * @param {string} name
+ * @param {string} prompt
+ * @param {string[][]} choices
+ */
+const choose = (name, prompt, choices) => Object.assign(select(name, choices.length > 1 ? [['', prompt], ...choices] : choices), { required: true });
 
 pages.set('teams', (page, signal) => {
   const body = h('');
@@ -63,14 +73,14 @@ function teamCard(team, paging) {
 /** @param {Team} team */
 async function addPerson(team) {
   const choices = (await peopleToPick(team.space)).filter(([person]) => !team.members.some((m) => m.person === person));
-  const who = /** @type {HTMLSelectElement} */ (select('who', [...choices, ['', 'Someone else, by their card']]));
+  const who = /** @type {HTMLSelectElement} */ (choose('who', 'Choose a person', [...choices, [byCard, 'Someone else, by their card']]));
   const card = h('');
-  (who.onchange = () => fill(card, !who.value && field('Their card', pasteBox('card'), 'Make sure that it really came from them.')))();
+  (who.onchange = () => fill(card, who.value === byCard && field('Their card', pasteBox('card'), 'Make sure that it really came from them.')))();
   await changeDialog({
     title: ['Add a person to ', named(team.name)],
     action: 'Add',
     body: [field('Person', who), card, checkbox('Make them a lead', { name: 'lead' })],
-    submit: (form) => call('teams/add', { team: team.space, who: form.who || form.card, lead: Boolean(form.lead) }),
+    submit: (form) => call('teams/add', { team: team.space, who: form.who === byCard ? form.card : form.who, lead: Boolean(form.lead) }),
   });
 }
 
@@ -81,36 +91,38 @@ async function addPerson(team) {
 export async function addTeam(scope) {
   /** @type {Team[]} */
   const teams = (await call('teams')).filter((/** @type {Team} */ team) => team.space !== scope);
-  const which = /** @type {HTMLSelectElement} */ (select('team', [...teams.map((team) => [team.space, team.name]), ['', 'Another team, by its card']]));
+  const which = /** @type {HTMLSelectElement} */ (choose('team', 'Choose a team', [...teams.map((team) => [team.space, team.name]), [byCard, 'Another team, by its card']]));
   const card = h('');
-  (which.onchange = () => fill(card, !which.value && field('The team’s card', pasteBox('card'), 'One of its leads finds it under Teams. Make sure that it really came from them.')))();
+  (which.onchange = () => fill(card, which.value === byCard && field('The team’s card', pasteBox('card'), 'One of its leads finds it under Teams. Make sure that it really came from them.')))();
   const asked = await changeDialog({
     title: 'Add a team',
     action: 'Add',
     body: [field('Team', which), card, field('Access', select('level', /** @type {const} */ (['read', 'comment', 'write']).map((l) => [l, levels[l]]), 'write'), 'This includes whoever joins the team later.')],
     async submit(form) {
-      const request = { team: form.team || form.card, scope, level: form.level };
+      const request = { team: form.team === byCard ? form.card : form.team, scope, level: form.level };
       /** @type {Change} */
       const shown = await call('teams/grant', { ...request, dry_run: true });
       const grant = () => call('teams/grant', { ...request, expect: shown.digest });
-      return shown.own ? grant() : { shown, grant };
+      return shown.own && shown.kept_out.length === 0 ? grant() : { shown, grant };
     },
   });
   if (!asked?.shown) return;
   await changeDialog({
     title: ['Add the team ', named(asked.shown.name), '?'],
     action: 'Add',
-    body: h('p', 'Its leads can let anyone into ', named(place(scope)), ' with it. They are ', people(asked.shown.people), '.'),
+    body: [h('p', 'Its leads can let anyone into ', named(place(scope)), ' with it. They are ', people(asked.shown.people), '.'),
+      asked.shown.kept_out.length > 0 && banner('note', ['These were removed here or given less, and get nothing by the team until an admin lets them in by name: ', people(asked.shown.kept_out), '.'])],
     submit: asked.grant,
   });
 }
 
 /**
  * A row for each team that has a live grant on the scope of a graph.
- * @param {{scope: string, space: string, names: Record<string, string>, grants: {live: boolean, team?: string, scope: string, level: keyof typeof levels}[]}} graph
+ * @param {{scope: string, names: Record<string, string>, grants: {live: boolean, team?: string, can_share?: boolean, scope: string, level: keyof typeof levels}[]}} graph
  */
-export function teamRows({ scope, space, names, grants }) {
-  const isOwn = (/** @type {string} */ team) => scope === space && names[team] === names[space];
+export function teamRows({ scope, names, grants }) {
+  // A team comes into another space by a lead's grant, which in its own space is an admin's.
+  const isOwn = (/** @type {string} */ team) => !grants.some((g) => g.team === team && g.can_share && g.level !== 'admin');
   const teams = new Map(grants.filter((g) => g.live && g.team && g.scope === scope && !isOwn(g.team)).map((g) => [g.team ?? '', g.level]));
   return teams.size > 0 && h('ul.rows.people', [...teams].map(([team, level]) => {
     const name = names[team] || team.slice(0, 12);
