@@ -7,7 +7,7 @@ import (
 
 // give is a grant by name, which replaces the person's earlier terms.
 func (s *story) give(by, to string, level Level) error {
-	terms := s.g.WithinTeam(dev(by).Chain(), Terms{To: Audience{Person: who(to)}, Scope: s.scope("/"), Level: level})
+	terms := s.g.WithinTeam(dev(by).Chain(), Terms{To: Audience{Person: who(to)}, Scope: s.scope("/"), Level: level, Replaces: true})
 	grant, err := s.g.Grant(dev(by), terms)
 	if err == nil {
 		s.add(slices.Concat([]*Record{grant}, must(s.g.Replace(dev(by), grant, grant)))...)

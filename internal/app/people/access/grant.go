@@ -132,6 +132,7 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 	if o.replaces {
 		o.terms = g.WithinTeam(signer.Chain(), o.terms)
 	}
+	o.terms.Replaces = o.replaces
 	var grant *authority.Record
 	if card != nil {
 		grant, records, err = g.GrantCard(signer, *card, o.terms)
