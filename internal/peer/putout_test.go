@@ -466,8 +466,8 @@ func TestMakingALeadAMemberOfflineLeavesNoGapInTheirAccess(t *testing.T) {
 			host.Start()
 		}
 		until(t, "the new grant to take the old one's place", func() bool {
-			why := must(p.pat.Can(ctx, lou.Self.Person, client.Write, "paper"))(t).Why
-			return strings.Contains(why, "as a member of the team") && strings.Count(why, "Lou") == 1
+			live := slices.DeleteFunc(must(p.pat.Graph(ctx, "paper"))(t).Grants, func(g client.Grant) bool { return !g.Live || g.Person != lou.Self.Person })
+			return len(live) == 1 && !live[0].CanShare
 		})
 	})
 }
