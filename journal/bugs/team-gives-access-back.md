@@ -5,4 +5,4 @@
 - **Cause.** Only removes made since the team's newest grant barred a place, and only for the lead's device. A dead grant says nothing of its place.
 - **Fix.** `authority/putout.go` decides for every route: [the design](../members.md#what-a-team-may-give-back). Granting again first asks the team, or its hosts, which places have ended. Lowered terms keep the team's mark.
 - **Test.** `TestNothingThatComesByATeamUndoesWhatWasTakenByName`, `TestLoweredTermsEndWithThePlaceInTheTeam`, `TestGrantingAgainLeavesOutWhoeverHasLeftTheTeam`, `TestRandomChangesOfATeamGiveNobodyAccessBack`.
-- **Cost.** Someone who was once removed by name needs a grant by name before a team brings them in. `team grant` waits until the device has caught up. A space's members can read which peers host a team that it has let in.
+- **Cost.** Someone who was once removed by name needs a grant by name before a team brings them in. A space's members can read which peers host a team that it has let in.

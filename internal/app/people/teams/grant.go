@@ -75,9 +75,6 @@ func (s *Service) Grant(ctx context.Context, req schema.TeamGrantRequest) (out s
 	if err == nil {
 		err = s.checkGrant(c, scope, level)
 	}
-	if err == nil { // It must know who has been put out.
-		err = s.Access.AwaitCaughtUp(scope.Space)
-	}
 	if err != nil {
 		return out, err
 	}
