@@ -54,7 +54,7 @@ func TestAKeeperImportsATeamLetsItInAndSuspendsOneOfIt(t *testing.T) {
 	a.see("This space follows your list of members")
 	a.click("Add a team")
 	a.until(`() => document.querySelector('dialog select[name=team]')?.validity.valueMissing`)
-	a.set("team", must(kim.Teams(t.Context()))(t)[0].Space)
+	a.set("team", "desk")
 	a.submit("Add")
 	a.see("The team desk", "as one of the team desk")
 	a.inspect("team-access")
