@@ -215,7 +215,9 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	}
 	if r.kind == KindRevoke {
 		c.target = formAt[grant](g, l.target)
-		if err := g.resolveSuccessor(c); err != nil {
+		if r.isTeamsOwn() && (c.target == nil || c.target.record.Team() != r.extras().basis) { // Rule 23.
+			return nil, malformed("a marked revoke has the mark of its target")
+		} else if err := g.resolveSuccessor(c); err != nil {
 			return nil, err
 		}
 	}

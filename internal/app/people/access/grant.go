@@ -150,6 +150,9 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 		}
 		o.terms.Nonce = o.offer.Nonce
 	}
+	if o.replaces {
+		o.terms = g.WithinTeam(signer.Chain(), o.terms)
+	}
 	o.terms.Replaces = o.replaces
 	var grant *authority.Record
 	if card != nil {
