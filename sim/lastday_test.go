@@ -43,3 +43,40 @@ func TestAWriteAfterItsAuthorsLastDayIsLateThoughNobodyHasRevokedHer(t *testing.
 		})
 	}
 }
+
+func TestAPeerThatMissedAnExtensionEndsNothing(t *testing.T) {
+	for name, miss := range map[string]func(*testing.T) (_ *world, _ bureau, leave func() (comeBack func())){
+		"a host is cut off with a reader": func(t *testing.T) (*world, bureau, func() func()) {
+			w, n := newBureau(t, 3)
+			return w, n, func() func() { w.net.split(n.hosts[1], n.cam); return w.net.heal }
+		},
+		"a host is off": func(t *testing.T) (*world, bureau, func() func()) {
+			w, n := newBureau(t, 3)
+			return w, n, func() func() { n.hosts[1].node.Commit(); n.hosts[1].crash(); return n.hosts[1].start }
+		},
+		"without hosts, an owner's laptop is off": func(t *testing.T) (*world, bureau, func() func()) {
+			w, n := newBureau(t, 0)
+			n.linkLaptop()
+			return w, n, func() func() { n.laptop.node.Commit(); n.laptop.crash(); return n.laptop.start }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n, leave := miss(t)
+			inviter, friend := w.person("inviter"), w.person("friend")
+			n.grantFor(inviter, 2*time.Minute)
+			w.run(15 * time.Second)
+			w.must(n.grant(inviter, friend, n.root, authority.Write))
+			w.run(15 * time.Second)
+			comeBack := leave()
+			w.run(15 * time.Second)
+			n.grantFor(inviter, time.Hour)
+			w.run(2 * time.Minute)
+			comeBack()
+			w.run(time.Minute)
+			n.delivers(n.ben, friend)
+			if w.run(time.Hour); n.owner.graphs[n.id].Membership(friend.id) != authority.Former {
+				t.Error("the invitee outlasts the extension")
+			}
+		})
+	}
+}

@@ -29,7 +29,7 @@ func (g *Graph) draftRevoke(signer *identity.Device, id RecordID, keepInvitees b
 	if !ok {
 		return Draft{}, forbidden("only an owner, someone up the grant's chain, or for read and write an admin, can revoke it")
 	}
-	d.Target, d.Via, d.Keep, d.Heritable = id, via.id(), append(g.adoptedBelow(e, x), g.teamBelow(x)...), true
+	d.Target, d.Via, d.Keep, d.Heritable = id, via.id(), slices.Concat(g.adoptedBelow(e, x), g.teamBelow(x), g.seatedBelow(x)), true
 	if keepInvitees {
 		d.Keep = slices.Concat(d.Keep, survivors(x), g.carriedOn(x))
 	}
@@ -92,7 +92,7 @@ func (g *Graph) Remove(signer *identity.Device, who Audience, from ScopeID, keep
 			continue
 		}
 		// A remove touches dead grants too, and so reaches what earlier cuts kept.
-		below, kept := survivors(x), append(g.adoptedBelow(e, x), g.teamBelow(x)...)
+		below, kept := survivors(x), slices.Concat(g.adoptedBelow(e, x), g.teamBelow(x), g.seatedBelow(x))
 		if keepInvitees {
 			kept = append(kept, below...)
 		}

@@ -14,6 +14,9 @@ func (g *Graph) Propose(signer Signer, charter Charter) (*Record, error) {
 		return nil, err
 	}
 	d := Draft{Kind: KindSuccession, Space: g.space, Seen: g.seen(), Owners: charter.Owners, Trustees: charter.Trustees, Heritable: true}
+	if slices.ContainsFunc(charter.Owners, func(id identity.PersonID) bool { p := g.people[id]; return p != nil && !p.owner() && p.member() }) {
+		d.Rules = RulesWithMembers // See ledToASeat.
+	}
 	for _, t := range g.latestTerms() {
 		d.Follows = append(d.Follows, g.node(t.records[0]).record.id)
 	}
@@ -37,7 +40,7 @@ func (g *Graph) Enact(signer Signer, proposal *Record, approvals []Approval, car
 	charter := proposal.Charter()
 	r, err := Draft{
 		Kind: KindSuccession, Space: g.space, Seen: proposal.Seen(), Follows: proposal.Follows(),
-		Owners: charter.Owners, Trustees: charter.Trustees, Approvals: approvals, Heritable: proposal.Heritable(),
+		Owners: charter.Owners, Trustees: charter.Trustees, Approvals: approvals, Heritable: proposal.Heritable(), Rules: proposal.Rules(),
 	}.Sign(signer)
 	if err == nil {
 		_, err = g.resolveSuccession(r)

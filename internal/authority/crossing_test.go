@@ -256,3 +256,29 @@ func TestAChangeOfOwnersKeepsThoseWhoseTermsChangedAfterItWasProposed(t *testing
 	equal(t, "one who was given more", s.has("temp"), None)
 	equal(t, "a newcomer", s.has("yuki"), None)
 }
+
+func TestSomeoneWhoIsMadeAnOwnerKeepsWhatTheyDidByTheirGrant(t *testing.T) {
+	for name, c := range map[string]struct {
+		inviter, own Terms
+		end          func(*story)
+	}{
+		"her last day":  {Terms{Level: Admin}, Terms{Level: Admin, Until: spring}, func(s *story) { s.reach(spring) }},
+		"her inviter's": {Terms{Level: Admin, Until: spring}, Terms{Level: Admin}, func(s *story) { s.reach(spring) }},
+		"her inviter's removal": {Terms{Level: Admin}, Terms{Level: Admin}, func(s *story) {
+			s.add(must(s.g.Remove(dev("olga"), Audience{Person: who("eve")}, s.scope("/"), false))...)
+		}},
+	} {
+		s := desk(t)
+		s.grantOnTerms("olga", "eve", c.inviter)
+		hers := s.grantOnTerms("eve", "fay", c.own)
+		s.grantOnTerms("fay", "friend", Terms{Level: Read})
+		removal := must(s.g.Remove(dev("fay"), Audience{Person: who("xavier")}, s.scope("/"), false))[0]
+		proposal := must(s.g.Propose(dev("olga"), Charter{Owners: people("olga", "omar", "fay")}))
+		s.add(must(s.g.Enact(dev("olga"), proposal, []Approval{proposal.Approve(recovery("olga")), proposal.Approve(recovery("omar"))}, nil))...)
+		c.end(s)
+		equal(t, "her work counts after "+name, s.g.Speaks(dev("fay").ID(), s.scope("/"), Write, []RecordID{hers}), true)
+		equal(t, "what makes her removal late after "+name, len(s.g.Enders(removal)), 0)
+		equal(t, "her invitee's terms after "+name, s.liveTerms(t, "friend"), Terms{Level: Read})
+		equal(t, "her inviter is in after "+name, s.has("eve") != None, c.own.Until != 0)
+	}
+}

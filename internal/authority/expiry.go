@@ -63,7 +63,8 @@ func (g *Graph) Expire(signer *identity.Device, id RecordID) (*Record, error) {
 		return nil, fmt.Errorf("a grant with an end date, %s: %w", id, ErrNotFound)
 	}
 	x := g.latest(dated.tally, func(x *grant) bool {
-		return x == dated && x.live() || x.state == dead && len(survivors(x)) > 0 && (x == dated || g.heir(x) == dated && (x.record.Until() != 0 || g.datedSince(x, g.everything())))
+		return x == dated && x.live() && !g.ledToASeat(x) ||
+			g.shelters(x) && (x == dated || g.heir(x) == dated && (x.record.Until() != 0 || g.datedSince(x, g.everything())))
 	})
 	if x = cmp.Or(x, g.leftBehindBy(dated.record.Until())); x == nil {
 		return nil, nil
@@ -76,14 +77,19 @@ func (g *Graph) Expire(signer *identity.Device, id RecordID) (*Record, error) {
 	if !ok {
 		return nil, forbidden("only a host, or someone who may revoke a grant, can end it")
 	}
-	d.Target, d.Via, d.Heritable = x.id(), via.id(), true
+	d.Target, d.Via, d.Keep, d.Heritable = x.id(), via.id(), g.seatedBelow(x), true
 	return d.Sign(signer)
+}
+
+// shelters reports whether x is dead, and has grants kept below it that a date can end.
+func (g *Graph) shelters(x *grant) bool {
+	return x.state == dead && len(survivors(x)) > len(g.seatedBelow(x)) && !g.ledToASeat(g.heir(x))
 }
 
 // leftBehindBy returns a replaced grant with others kept below it, whose heir has ended on a date from further up its chain.
 func (g *Graph) leftBehindBy(date EndDate) *grant {
 	for _, c := range g.sparing {
-		if x := c.target; x.state == dead && len(survivors(x)) > 0 && !g.heir(x).live() && (&calendar{g: g}).own(x) == date {
+		if x := c.target; g.shelters(x) && !g.heir(x).live() && (&calendar{g: g}).own(x) == date {
 			return x
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 // newTerms is what those rules keep of a graph's records.
 type newTerms struct {
-	// used is set once a grant has the form that rule 24 adds.
+	// used is set once a grant has the form that rule 24 adds, or a succession names rule set 5.
 	used bool
 	// listing are the grants that list others, in order of addition.
 	listing []*grant

@@ -69,7 +69,7 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice | hasHeritable},
 	KindSetting:    {byMember, hasSeen | hasLease | hasRules},
 	KindHorizon:    {byMember | hasScope, hasSeen},
-	KindSuccession: {hasSpace | hasSigner | hasList | hasOwners, hasSeen | hasTrustees | hasNeed | hasApprovals | hasHeritable},
+	KindSuccession: {hasSpace | hasSigner | hasList | hasOwners, hasSeen | hasTrustees | hasNeed | hasApprovals | hasHeritable | hasRules},
 	KindPolicy:     {byMember, hasSeen | hasList | hasNeed | hasAmong},
 	KindRoster:     {hasSpace | hasSigner | hasNumber, hasSeen | hasNonce | hasAmong | hasRound | hasApprovals | hasChain},
 	KindFollow:     {byMember, hasSeen | hasBasis},
@@ -256,8 +256,10 @@ func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) (err error) 
 		}
 	}
 	switch {
+	case r.kind == KindSuccession && rare.rules != 0 && rare.rules != RulesWithMembers:
+		return malformed("a succession names no rule set but %d", RulesWithMembers)
 	case r.kind == KindSuccession:
-		r.rare = &rareFields{charter: charter}
+		r.rare = &rareFields{charter: charter, rules: rare.rules}
 	case r.kind == KindPolicy:
 		r.rare = &rareFields{}
 		r.rare.policy, err = r.decodePolicy(rare)

@@ -213,7 +213,7 @@ func listIf[T ~[32]byte](r *Record, applies bool) []T {
 	return unpack[T](r.list())
 }
 
-// Rules returns the rule set that a genesis or a setting starts.
+// Rules returns the rule set that a genesis, a setting or a succession starts.
 func (r *Record) Rules() uint64 { return r.extras().rules }
 
 // Lease returns the length that a setting gives the lease.

@@ -152,7 +152,7 @@ func (g *Graph) resolveSuccession(r *Record) (follows []*term, err error) {
 
 // addSuccession applies a succession that is held at c.at.
 func (g *Graph) addSuccession(c *cut, follows []*term, void bool) {
-	c.term = g.addTerm(c.record, c.at, follows, void)
+	c.term, g.newTerms.used = g.addTerm(c.record, c.at, follows, void), g.newTerms.used || c.record.Rules() != 0
 	if c.term.cuts = append(c.term.cuts, c); c.term.void {
 		return
 	}

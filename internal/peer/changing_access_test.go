@@ -7,6 +7,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
+	"harborline/internal/net/wire"
 	"harborline/tools/testnet"
 )
 
@@ -38,6 +39,9 @@ func TestNewTermsWaitForTheRecordsThatAreOnTheirWay(t *testing.T) {
 		ana.Stop()
 		ada.Share(sam, "desk", client.Write)
 		time.Sleep(20 * time.Second)
+		network := new(testnet.Network)
+		time.AfterFunc(time.Second, network.Silence(wire.Sync))
+		ana.Config.Network = network
 		ana.Start()
 		must(ana.Grant(t.Context(), client.GrantRequest{Who: sam.Self.Card, Scope: "desk", Level: client.Read, Quiet: true, Waiting: patiently}))(t)
 		time.Sleep(5 * time.Second)

@@ -4,7 +4,7 @@
 //
 // A revocation is for good, and any one clock may be wrong. So once a date has come by its own clock, a node:
 //
-//  1. revokes, if another member says so too, and no more hosts deny it than agree;
+//  1. revokes, if another member says so too, and no more hosts deny it than agree. While it may lack an extension, it only bars those whose time is up;
 //  2. or else goes on serving, if a host or a member who does not rely on the grant denies it;
 //  3. or else serves nobody, until it hears one or the other.
 //
@@ -30,6 +30,8 @@ type Space interface {
 	// Host reports whether this node is one, and Witnessed whether its copy has ever been whole.
 	Host() bool
 	Witnessed() bool
+	// CaughtUp reports whether it has the records of most hosts, and of each member in reach that has told it the time.
+	CaughtUp() bool
 	Now() time.Time
 	WakeAt(t time.Time)
 
@@ -83,13 +85,13 @@ type Dates struct {
 	dated []*authority.Record
 	// renewed are past their dates, and last as long as the grants that have taken their place.
 	renewed []*authority.Record
-	// denied is how many of dated are under rule 2.
+	// denied is how many of dated are under rule 2, or wait for this node to catch up.
 	denied int
 	// dates are all the end dates that the space has had, in order.
 	dates []authority.EndDate
 	// attested is the latest that has come by the word of an owner's device and another.
 	attested authority.EndDate
-	// unsigned is the latest that is agreed to have come, and that this node had no right to act on.
+	// unsigned is the latest that is agreed to have come, and that this node could not act on.
 	unsigned authority.EndDate
 	// alleged is the latest that has come by a member's clock, and not by this node's. It outlasts that member's visit, and a restart.
 	alleged authority.EndDate
@@ -284,11 +286,17 @@ func (x *Dates) Tick(s Space) {
 	s.Tell(ended)
 	for x.denied = 0; x.Overdue(s); {
 		grant := x.dated[x.denied]
-		if agreed, denied := x.opinions(s, grant); x.settle(s, grant, agreed) {
+		agreed, denied := x.opinions(s, grant)
+		behind := agreed && !s.CaughtUp()
+		switch {
+		case x.settle(s, grant, agreed && !behind):
 			x.dated = collect.Remove(x.dated, grant)
-		} else if denied {
+		case behind:
+			x.unsigned = max(x.unsigned, grant.Until())
 			x.denied++
-		} else {
+		case denied:
+			x.denied++
+		default:
 			return
 		}
 	}

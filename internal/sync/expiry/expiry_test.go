@@ -55,6 +55,7 @@ func (h *host) Answering(int) (bool, time.Time) { return true, h.now }
 func (h *host) Failed(err error)                { h.t.Error(err) }
 func (*host) Host() bool                        { return true }
 func (*host) Witnessed() bool                   { return true }
+func (*host) CaughtUp() bool                    { return true }
 func (*host) WakeAt(time.Time)                  {}
 func (*host) AskAgain(int)                      {}
 func (*host) Tell(authority.EndDate)            {}

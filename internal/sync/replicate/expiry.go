@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"harborline/internal/authority"
@@ -38,6 +39,21 @@ func (x *expiries) WakeAt(t time.Time)      { x.space.wakeAt(t) }
 func (x *expiries) Peers() int              { return len(x.space.channels) }
 func (x *expiries) AskAgain(i int)          { x.space.channels[i].link.renewal.askWithin(0) }
 func (x *expiries) Reconsider()             { x.space.wakeChannels() }
+
+func (x *expiries) CaughtUp() bool {
+	s := x.space
+	heard := map[identity.DeviceID]bool{s.n.self: true}
+	for _, c := range s.channels {
+		if c.membership != authority.Member || !c.link.well() {
+			continue
+		} else if !c.answered() && !c.clock.heardAt.IsZero() {
+			return false
+		}
+		heard[c.link.peer] = heard[c.link.peer] || c.answered()
+	}
+	hosts := s.graph.Hosts()
+	return len(hosts) == 0 || 2*len(slices.DeleteFunc(slices.Clone(hosts), func(host identity.DeviceID) bool { return !heard[host] })) > len(hosts)
+}
 
 func (x *expiries) Peer(i int) expiry.Peer {
 	c := x.space.channels[i]
