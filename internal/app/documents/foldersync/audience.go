@@ -245,10 +245,13 @@ func (f *folder) release(k key, sent bool) {
 	if r := f.index.records[held][k]; r != nil && sent {
 		f.index.forget(r)
 	} else if r != nil {
-		if f.index.depart(r); r.Hold.Back != nil { // What was made from it may not have been read yet.
+		switch f.index.depart(r); { // It may not have been read where it has gone, nor what was made from it.
+		case r.Hold.Back != nil:
 			aside := *r
 			aside.Name = conflictName(r.Name, r.Sum)
 			f.holdGone(&aside)
+		case r.Hold.mayBeErased() && r.File.certain(): // No name or hash of that is kept.
+			f.holdGone(&record{Kind: held, Name: fmt.Sprintf("%d.%d", r.File.Inode, r.File.Born), File: r.File, From: r.From, Hold: &hold{Reason: r.Hold.Reason}})
 		}
 	}
 }

@@ -21,6 +21,7 @@ func (f *folder) pushDeletions() error {
 		switch r, at := cmp.Or(f.index.at(k), f.index.records[held][k]), f.restAt(since); {
 		case r == nil:
 			delete(f.missing, k)
+			f.settled(k)
 		case f.moving.has(k) || !f.caughtUp || f.isHeldAway(k):
 		case f.graceLasts(at) && !r.Doubted:
 			f.wakeAt(at)
@@ -51,6 +52,7 @@ func (f *folder) pushDeletions() error {
 		hold := f.index.records[held][k]
 		if hold != nil {
 			f.holdGone(hold)
+			f.settled(k)
 		}
 		if r := f.index.at(k); r != nil {
 			// Earlier releases noted a hold only under the file's name.

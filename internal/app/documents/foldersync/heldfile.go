@@ -38,9 +38,12 @@ func (f *folder) markHeld(u *upload, why heldError) {
 	}
 }
 
-// lastSeen returns the file that last stood for a record's document. An editor's save is often another file than the one that was synced.
+// hasStranger reports whether a record's name has a held file that is no text of its document.
+func (r *record) hasStranger() bool { return r.Held != nil && *r.Held == heldFile{} }
+
+// lastSeen returns the file that last stood for a record's document, if any. An editor's save is often another file than the one that was synced.
 func (r *record) lastSeen() (stamp, fileID) {
-	if r.Held != nil && *r.Held != (heldFile{}) {
+	if r.Held != nil {
 		return r.Held.Stamp, r.Held.File
 	}
 	return r.Stamp, r.File

@@ -136,3 +136,25 @@ func TestAHeldFileThatIsDraggedBackIsItsDocumentsAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestASaveOfAnErasedVersionStaysHeldWhereverItGoes(t *testing.T) {
+	for _, how := range []string{"renamed", "dragged"} {
+		restless(t, how, func(t *testing.T, meanwhile func(*desk, func())) {
+			n, ann, bob, second := withSecond(t, story(withName), false)
+			bob.Stop()
+			eve, named := n.member("Eve", client.Admin, false), ann.stat("story.md").Version
+			eve.AwaitText("news:story.md", withName)
+			ann.Stop()
+			eve.Write("news:story.md", withoutName, client.Saved)
+			eve.erase("story.md", named)
+			eve.Write("news:later", "1", client.Saved)
+			ann.save(story(withName + oneMoreLine))
+			ann.Start()
+			ann.awaitOnlyHeld("story.md")
+			in := map[string]*desk{"renamed": ann, "dragged": second}[how]
+			meanwhile(ann, func() { check(t, os.Rename(ann.path("story.md"), in.path("mine.md"))) })
+			in.awaitOnlyHeld("mine.md")
+			ann.awaitFile("story.md", withoutName)
+		})
+	}
+}

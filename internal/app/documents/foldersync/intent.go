@@ -57,6 +57,7 @@ func (f *folder) intendToSend(batch []*upload) error {
 		if u.was != nil {
 			r := *u.was
 			r.Sending, r.Fresh, r.Undid, r.Dropped = u.sum, true, u.undid, cmp.Or(u.dropped, r.Dropped)
+			r.ExcerptOf = cmp.Or(u.excerptOf, r.ExcerptOf)
 			f.index.put(r)
 			f.noteArrival(u, r.Resource)
 		} else {

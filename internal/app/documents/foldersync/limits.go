@@ -40,6 +40,8 @@ const (
 	sketchSize, phraseWords = 32, 3
 	// headSize is how much of a file is hashed to know a copy of it that is still being made.
 	headSize = 64 << 10
+	// A file without words is compared by some probes of probeSize bytes, from the first maxProbed of a version. Each has minProbeVariety different ones.
+	probes, probeSize, maxProbed, minProbeVariety = 16, 128, 32 << 20, 8
 	// maxLengths is how many of a file's earlier lengths are kept.
 	maxLengths = 64
 	// maxOutlines is how many are kept of one document. Each unlike text takes one to three.

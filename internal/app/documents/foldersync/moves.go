@@ -79,13 +79,15 @@ func (f *folder) followMoves() error {
 func (f *folder) findMoves() *shuffle {
 	s := &shuffle{folder: f, arrivals: map[key]*change{}, sources: map[key]move{}, targets: map[key]move{}}
 	for k := range f.missing {
-		if r := f.index.at(k); r != nil && !r.Doubted {
+		if r := f.index.at(k); r != nil && !r.Doubted && !r.hasStranger() {
 			s.left = append(s.left, r)
 		}
 	}
 	for k, c := range f.changes {
 		if r := f.index.at(k); r != nil && !r.Doubted && r.Stamp != c.stamp && !c.sending {
-			s.left, s.arrivals[k] = append(s.left, r), c
+			if s.arrivals[k] = c; !r.hasStranger() {
+				s.left = append(s.left, r)
+			}
 		}
 	}
 	if len(s.left) == 0 {

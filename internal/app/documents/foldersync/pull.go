@@ -290,7 +290,8 @@ func (f *folder) makeWay(name string) (bool, error) {
 		f.queue(other.Resource)
 		return false, errOccupied
 	case c == nil:
-		return true, nil
+		_, justLeft := f.missing[k] // A held file keeps its name until it has been looked for elsewhere.
+		return !justLeft, nil
 	case !errors.Is(c.err, errReadOnly):
 		return false, nil
 	}

@@ -44,6 +44,8 @@ type upload struct {
 	// was is the file's record, and renamed is set if its document is to have a new name.
 	was     *record
 	renamed bool
+	// excerptOf is what its record is to say, if it has new content.
+	excerptOf item.ID
 	// despite is what [folder.mayBringBack] said when it was about to be sent.
 	despite bool
 	// cameBack is set if it has just come back from another folder.
@@ -398,7 +400,7 @@ func (f *folder) pushed(u *upload) {
 		u.change.err, f.changes[u.key] = u.err, u.change
 		return
 	}
-	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh, Doubts: u.doubts, Unread: u.answered, Dropped: u.dropped}
+	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh, Doubts: u.doubts, Unread: u.answered, Dropped: u.dropped, ExcerptOf: u.excerptOf}
 	if r.Undid = cmp.Or(u.undid, u.undidBefore()); u.was != nil {
 		r.Anchor = u.was.Anchor
 	}

@@ -230,7 +230,7 @@ func (f *folder) inherit(r, was *record, saved bool) {
 		}
 	case was != nil:
 		if r.Erasures = was.Erasures; r.Sum == was.Sum {
-			r.Saved, r.Given, r.Doubts = was.Saved, was.Given, was.Doubts
+			r.Saved, r.Given, r.Doubts, r.ExcerptOf = was.Saved, was.Given, was.Doubts, was.ExcerptOf
 		}
 	case f.index.records[earlier][key(r.Resource[:])] == nil: // This folder has had none of its versions.
 		r.Erasures = f.revival().Erasures(r.Resource)

@@ -1,6 +1,7 @@
 package foldersync_test
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,7 +31,7 @@ func withInterview(t *testing.T, published bool) *desk {
 }
 
 func TestAFileThatIsRenamedLikeABackupTakesItsDocumentAlongUnlessItIsSavedAnew(t *testing.T) {
-	for next, keeper := range map[string]string{nextInterview: "interview old town.md", firstInterview + oneMoreLine: "interview.md"} {
+	for next, keeper := range map[string]string{nextInterview: "interview old town.md", "# Old town\n": "interview old town.md", firstInterview + oneMoreLine: "interview.md"} {
 		t.Run(keeper, func(t *testing.T) {
 			ann := withInterview(t, false)
 			resource := ann.stat("interview.md").Resource
@@ -83,6 +84,7 @@ func TestOrdinarySavesOfASharedDocumentAreNotHeld(t *testing.T) {
 		"# Old town\n\nThe shopkeepers say that the new pier has hurt their trade.\n",
 		"# Old town\n\nThe shopkeepers say that the new pier has hurt their trade.\n" + secretText + "\n" + storyText,
 		"town pier trade\n",
+		firstInterview + secretText,
 	} {
 		ann.replace("interview.md", text)
 		ann.AwaitText("news:interview.md", text)
@@ -93,4 +95,33 @@ func TestOrdinarySavesOfASharedDocumentAreNotHeld(t *testing.T) {
 	ann.awaitHolds(holds{"interview.md": client.HoldReaders})
 	ann.allow("interview.md")
 	ann.AwaitText("news:interview.md", tipText)
+}
+
+func TestANewFileThatBeginsWithTheOldHeadingIsHeldOnceItSaysMore(t *testing.T) {
+	const heading = "# Old town\n"
+	ann := withInterview(t, false)
+	ann.replace("interview.md", heading)
+	ann.AwaitText("news:interview.md", heading)
+	ann.awaitUnsaved(0)
+	ann.restart()
+	ann.save(files{"interview.md": heading + secretText})
+	ann.awaitHolds(holds{"interview.md": client.HoldReaders})
+	ann.rename("interview.md", "customs.md")
+	ann.AwaitText("news:customs.md", heading+secretText)
+	ann.awaitFile("interview.md", heading)
+}
+
+func TestASharedFileWithoutWordsIsKnownByItsBytes(t *testing.T) {
+	tape := func(seed byte) string {
+		sound := make([]byte, 3<<20)
+		must(rand.NewChaCha8([32]byte{seed}).Read(sound))
+		return "\x00" + string(sound)
+	}
+	ann := withInterview(t, false)
+	ann.save(files{"interview.md": tape(1)})
+	ann.AwaitText("news:interview.md", tape(1))
+	ann.replace("interview.md", "A new label"+tape(1))
+	ann.AwaitText("news:interview.md", "A new label"+tape(1))
+	ann.replace("interview.md", tape(2))
+	ann.awaitHolds(holds{"interview.md": client.HoldReaders})
 }

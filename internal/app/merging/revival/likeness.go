@@ -59,8 +59,10 @@ type Relation uint8
 const (
 	// NotShown is that of a file or a version whose words are not known, and of an empty file.
 	NotShown Relation = iota
-	// Continues is that of a file that only lacks words, or shares half the pairs of whichever text is shorter. Anything continues an empty version.
+	// Continues is that of a file with half the version's pairs of words. Anything continues an empty version.
 	Continues
+	// Excerpt is that of a file with less of it, and little else. It may be a deep cut, or the heading of another text.
+	Excerpt
 	Unrelated
 )
 
@@ -77,8 +79,10 @@ func (s Scope) RelationOf(ctx context.Context, file *File, resource item.Resourc
 		return NotShown
 	}
 	a, b := mine.asRead().pairs(), old.asRead().pairs()
-	if 2*len(a.Among(b)) >= min(len(a), len(b)) || len(mine.inserted(old)) == 0 {
+	if shared := len(a.Among(b)); 2*shared >= len(b) {
 		return Continues
+	} else if 4*shared >= 3*len(a) || len(mine.inserted(old)) == 0 {
+		return Excerpt
 	}
 	return Unrelated
 }
