@@ -65,11 +65,12 @@ func smaller(x, y *move) *move {
 // ownerOf returns the moved passage that an alteration goes with. At the edge of one, a whole sentence stays behind if sentences
 // were moved, and so does a whole paragraph, unless what it stands under has moved.
 func (r *arranger) ownerOf(a *alteration) (owner *move) {
-	if !a.inserts() {
+	switch {
+	case !a.inserts():
 		return r.owner[a.start]
-	} else if a.follows != nil {
+	case a.follows != nil:
 		return a.follows
-	} else if a.within != nil && !a.within.undone {
+	case a.within != nil && !a.within.undone:
 		owner = a.within
 	}
 	other := r.sides[1-a.by.side]

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"harborline/tools/slow"
 )
 
 // section is a heading, or a table's header, and what stands under it.
@@ -57,6 +59,7 @@ var rewordings = [][3]string{
 
 // TestRateOfClashingPairs measures pairs of edits that are chosen to meet. With -v it prints the counts.
 func TestRateOfClashingPairs(t *testing.T) {
+	slow.Test(t)
 	const pairs = 2000
 	additions := [2][3]string{{"His wife keeps a ledger.", "| Bolt | 900 | 0 |", "Bank records."}, {"Lawyers expect an appeal.", "| Crane | 5 | 4 |", "A court filing."}}
 	var clashes, marks, holds, needlessMarks int

@@ -52,7 +52,7 @@ func TestAClashSparesNoWordThatTellsNothing(t *testing.T) {
 	}{
 		{"It met in private on Tuesday and left.", "It met in private on Friday and left.", "It met behind doors on Tuesday, then left.", []string{"private"}},
 		{"A clerk left early to rest.", "A man left early to rest.", "The clerk left early for rest.", nil},
-		{"They complaind heavily on him.", "They complaind wholly on him.", "They complained heavily on him.", nil},
+		{"They leanned heavily on him.", "They leanned wholly on him.", "They leaned heavily on him.", nil},
 		{"Er kam mit der Bahn an.", "Er kam mit der Fähre an.", "Er kam per Bahn an.", nil},
 		{"Llegó a la casa ayer.", "Llegó a la finca ayer.", "Llegó hasta esa casa ayer.", nil},
 		{"It came from kim today.", "It came from kim yesterday.", "It came from someone today.", []string{"kim"}},
