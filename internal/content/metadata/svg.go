@@ -13,6 +13,7 @@ const hiddenLayer = "a layer that is not displayed"
 
 func readSVG(p part, file []byte) ([]byte, error) {
 	p.reportCoveredFigures(file)
+	p.reportShapeNames(file)
 	return p.editXML(file, func(e *element) {
 		switch {
 		case e.removed:

@@ -67,6 +67,8 @@ type wording struct {
 	// usedStrings is what [stringsInUse] returns, and strings counts those of the table so far.
 	usedStrings map[string]bool
 	strings     int
+	// covered is the latest of Word's cells that continues a merge.
+	covered *element
 	// parts has the names of the file's members and their folders.
 	parts map[string]bool
 }
@@ -113,6 +115,8 @@ func (w *wording) read(member string, e *element) {
 		w.fields = append(w.fields, "")
 	case e.is("fldChar") && e.attr("fldCharType") == "end" && len(w.fields) > 0:
 		w.endField(member)
+	case e.is("vMerge", "hMerge") && e.parent.is("tcPr") && e.attr("val") != "restart" && !e.isInside(w.covered):
+		w.covered = e.within("tc")
 	case e.is("user-field-decl"): // shown or reported by its name
 		return
 	case e.is("fldSimple"):
@@ -148,7 +152,9 @@ func (w *wording) read(member string, e *element) {
 		onText(func(text string) {
 			w.kept = append(w.kept, keptValue{member, "a slide master", emptyPlaceholder.ReplaceAllString(text, "")})
 		})
-	case e.within("covered-table-cell") != nil:
+	case e.within("rPh") != nil:
+		onText(func(text string) { w.kept = append(w.kept, keptValue{member, "a phonetic reading", text}) })
+	case e.within("covered-table-cell") != nil, e.isInside(w.covered):
 		onText(func(text string) { w.kept = append(w.kept, keptValue{member, coveredCells, text}) })
 	case e.is("option"), e.is("p") && e.parent.is("help-message", "error-message"):
 		onText(func(text string) { w.kept = append(w.kept, keptValue{member, name, text}) })
@@ -175,6 +181,14 @@ func (w *wording) read(member string, e *element) {
 			w.kept = append(w.kept, keptValue{member, name + " " + attr, a.Value})
 		}
 	}
+}
+
+// isInside reports whether an element is within another, which may be nil.
+func (e *element) isInside(outer *element) bool {
+	for outer != nil && e != nil && e != outer {
+		e = e.parent
+	}
+	return outer != nil && e == outer
 }
 
 // setsLayout reports whether an attribute is known to say nothing of its own.

@@ -27,6 +27,7 @@ func unshownExamples() (all []example) {
 		}
 	}
 	const boxed, merged = "<draw:frame><text:p>Ben</text:p></draw:frame>", `<c r="A1"><v>0</v></c><c r="AA2"><v>0</v></c>`
+	drawing := func(text, content string) string { return `<svg><text y="20">` + text + "</text>" + content + "</svg>" }
 	field := func(code string) string {
 		return `<w:fldChar w:fldCharType="begin"/>` + code + `<w:fldChar w:fldCharType="end"/>`
 	}
@@ -52,6 +53,10 @@ func unshownExamples() (all []example) {
 		"a legend's deleted entry":       {chart, plot("bar", "tx", "") + `<c:legend><c:legendEntry><c:delete val="1"/></c:legendEntry></c:legend>`},
 		"a scatter chart's points":       {chart, plot("scatter", "xVal", "") + "<c:legend/>"},
 		"OpenDocument's bare axis":       {open, openChart("false")},
+		"Word's covered cell":            {page, `<w:tc><w:tcPr><w:vMerge/></w:tcPr><w:p><w:t>Ben</w:t></w:p></w:tc>`},
+		"a phonetic reading":             {sheet, `<is><rPh><t>Ben</t></rPh></is>`},
+		"a shape's ID":                   {drawing, `<g id="ben_2"/>`},
+		"a shape's name":                 {drawing, `<g data-name="Ben 2"/>`},
 		"a filter":                       {sheet, `<customFilter operator="notEqual" val="ben"/>`},
 		"a cell's drop-down":             {sheet, `<dataValidation type="list"><formula1>"source,Ben"</formula1></dataValidation>`},
 		"a formula":                      {sheet, `<f>IF(A1="Ben",1,2)</f>`},
@@ -83,6 +88,8 @@ func unshownExamples() (all []example) {
 		example{"a series that is the title", chart("", "<c:title/>"+plot("pie", "tx", "")), "", ""},
 		example{"a name on OpenDocument's axis", open("", openChart("true")), "", ""},
 		example{"fields of the layout", page("Text", field(`<w:instrText>TOC \o "1-3" \t "Heading,1"</w:instrText>`)+`<w:fldSimple w:instr="TITLE \* MERGEFORMAT"/>`), "", ""},
+		example{"the first cell of Word's merge", page("Text", `<w:tc><w:tcPr><w:vMerge w:val="restart"/></w:tcPr><w:p><w:t>Ben</w:t></w:p></w:tc>`), "", ""},
+		example{"shapes that a program has named", drawing("", `<g id="Layer_1" data-name="Layer 1"/><g id="linearGradient12"/><g id="m3fe1a09bcd"/><g id="line2d_3"/><g id="SVGID_1_"/>`), "", ""},
 		example{"a column of no width", sheet("", `<col width="0"/>`), "hidden", "hidden"},
 		example{"a row of no height", sheet("", `<row ht="0.05"/>`), "hidden", "hidden"},
 		example{"a master in use", slides("1")("", "<a:t>Ben</a:t>"), "", ""},
