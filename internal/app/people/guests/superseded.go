@@ -6,6 +6,7 @@ import (
 	"harborline/internal/app/merging/moves"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
+	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -48,7 +49,8 @@ func (r *round) guestHasCome() (come bool) {
 	return come || err != nil || len(r.Node.Reader.Documents(r.group.Space, r.group.ID)) > 1
 }
 
-// eraseOldConflictCopies erases those that a guest's device made of a text of the team's, once the team has sent a later one.
+// eraseOldConflictCopies erases those that a guest's device made of a text of the team's, once the team has sent a later one,
+// and those of the guest's own edit, once the team has dealt with that.
 func (r *round) eraseOldConflictCopies() error {
 	if len(r.Node.Reader.Documents(r.group.Space, r.group.ID)) < 2 {
 		return nil
@@ -58,6 +60,12 @@ func (r *round) eraseOldConflictCopies() error {
 	for _, v := range slices.Backward(r.theirs) {
 		if v.Action == document.Mirrored && replaced[v.Version] && clashed[v.Version] {
 			sources = append(sources, v.Version)
+		} else if v.Action != document.Mirrored && clashed[v.Version] {
+			if done, err := r.wasDealtWith(v); err != nil {
+				return err
+			} else if done {
+				sources = append(sources, v.Version)
+			}
 		}
 		byTeam := v.Standing.Admitted() && (v.Action == document.Mirrored || v.Deleted)
 		for _, parent := range v.Parents {
@@ -66,4 +74,13 @@ func (r *round) eraseOldConflictCopies() error {
 		}
 	}
 	return r.eraseConflictCopiesOf(sources)
+}
+
+// wasDealtWith reports whether the team has a guest's edit that has a conflict copy, and nothing there waits for a decision on it.
+func (r *round) wasDealtWith(v vault.Revision) (bool, error) {
+	if copies, _, err := r.conflictCopies([]item.ID{v.Version}); len(copies) == 0 {
+		return false, err
+	}
+	ours, found, err := r.twin(v, func(ours vault.Revision) bool { return ours.Action == document.Mirrored })
+	return found && r.Vault.Standings(r.team, r.Resource).Of(ours) == standing.Counts && !slices.Contains(r.Vault.Rivals(r.original()), ours), err
 }

@@ -15,7 +15,7 @@ import { historyView } from './history.js';
 import { mayPublish, publicBanner, publish } from './publish.js';
 import { redact } from './redact.js';
 import { crumbs, whileLevel } from './scope.js';
-import { aboutDocument, lineage, live, liveNames, may, scopeOf, store } from './store.js';
+import { aboutDocument, fromStore, lineage, live, liveNames, may, scopeOf, store } from './store.js';
 import { button, tabs } from './ui.js';
 import { isOpaque, viewer } from './viewer.js';
 import { baseName, count, docHref, explain, folderHref, folderOf, personName, showChip, someone, when } from './words.js';
@@ -140,6 +140,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
       failed,
       draw,
     });
+    fromStore(signal, () => scopeOf(scope) && lineage(scopeOf(scope)), showHeading); // A guest's group is named after the document.
     liveNames(signal, scope, (known) => showHeading((names = known)));
     if (tab === 'history') historyView(body, signal, at, wanted);
     if (tab === 'access') {

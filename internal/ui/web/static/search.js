@@ -5,7 +5,7 @@ import { banner, empty, fill, h, icon } from './dom.js';
 import { chooseHit } from './found.js';
 import { staleBanner } from './freshness.js';
 import { documentRow } from './listing.js';
-import { aboutScope, live } from './store.js';
+import { aboutScope, fromStore, live, store } from './store.js';
 import { button } from './ui.js';
 import { count, explain, list, place } from './words.js';
 
@@ -78,7 +78,7 @@ export function searchPage(page, signal) {
       clearTimeout(again);
       if (found.unread > 0 || found.left_out.length > 0) again = setTimeout(reload, 700);
       else if (found.unscanned > 0) again = setTimeout(reload, 5000);
-      return { query, listing, ends, ...found, freshness: undefined };
+      return { query, listing, ends, ...found, freshness: undefined, places: found.hits.map((hit) => place(hit.scope)) };
     },
     failed: (error) => {
       fill(summary);
@@ -106,5 +106,6 @@ export function searchPage(page, signal) {
           next && button('Next', () => turnTo([...ends, next]))));
     },
   });
+  fromStore(signal, () => store.scopes, reload); // A guest's group is named after the document.
   box.addEventListener('input', () => show({ skipped: false, ends: [] }), { signal });
 }
