@@ -86,6 +86,11 @@ func testALateRedaction(t *testing.T, kind fileKind, readable bool) {
 			t.Errorf("%s still has the name", name)
 		}
 	})
+	for line := range strings.SplitSeq(wordsFor(t, dan, "wide"), versionEnd) {
+		if strings.Contains(line, "-cut"+kind.ext) && strings.Contains(line, sourceName) {
+			t.Errorf("Dan reads the name in the history of %.20s", line)
+		}
+	}
 	for _, held := range must(c.ana.SetAside(ctx, "wide"))(t) { // A writer's decision stands.
 		if held.Path == "move-cut"+kind.ext {
 			must(c.ana.Accept(ctx, client.Doc{Scope: held.Scope, Resource: held.Resource}, held.Version, yes))(t)

@@ -43,6 +43,8 @@ var fileKinds = []fileKind{
 	}},
 }
 
+const versionEnd = "\n====\n"
+
 // wordsFor returns all that a reader can get of a scope: titles, and the words of every version.
 func wordsFor(t *testing.T, p *testnet.Peer, scope string) string {
 	t.Helper()
@@ -51,7 +53,7 @@ func wordsFor(t *testing.T, p *testnet.Peer, scope string) string {
 		at := client.Doc{Scope: doc.Scope, Resource: doc.Resource}
 		for _, v := range must(p.Log(t.Context(), at))(t) {
 			if content, err := p.ReadAll(t.Context(), at, v.Version); err == nil {
-				fmt.Fprintf(&all, "%s: %s\n", v.Path, wordsOfFile(t, content))
+				fmt.Fprintf(&all, "%s: %s%s", v.Path, wordsOfFile(t, content), versionEnd)
 			}
 		}
 	}

@@ -29,7 +29,7 @@ func (s *Service) LogPage(doc schema.Doc, after string, limit int) ([]schema.Ver
 	if err != nil {
 		return nil, err
 	}
-	if after == "" && limit == 0 || s.Catalog.IsGuestOf(at.Doc()) {
+	if after == "" && limit == 0 || s.Catalog.HidesVersions(at.Doc()) {
 		versions, err := s.history(at, names)
 		return pageOf(versions, last, limit), locate.About(doc, err)
 	}

@@ -122,6 +122,10 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 		return out, err
 	}
 	x, authorOf, names := s.texts(ctx), s.Catalog.AuthorsIn(d.Scope.Space), s.Names.In(d.Scope.Space)
+	isShown, err := s.Catalog.ShownVersions(d.Doc())
+	if err != nil {
+		return out, err
+	}
 	starts := map[string]int{}
 	for _, t := range d.threads {
 		var said []schema.Comment
@@ -149,7 +153,7 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 				shown.Was = was
 			}
 		}
-		if s.Catalog.IsGuestOf(d.Doc()) {
+		if s.Catalog.IsGuestOf(d.Doc()) || t[0].Pin != nil && !isShown(t[0].Pin.Version) {
 			withoutEarlierWords(&shown)
 		}
 		out.Threads = append(out.Threads, shown)

@@ -24,10 +24,11 @@ func (c *Catalog) IsHeldBack(version vault.Entry) bool {
 		c.AuthorsIn(version.Scope.Space)(version.Author) != c.Device.Person().String()
 }
 
-// ShownVersions returns a test of whether this device's user may be shown a version of a document. For all but a guest it is always true.
+// ShownVersions returns a test of whether this device's user may be shown a version of a document. For a writer of the team it is always true.
 func (c *Catalog) ShownVersions(doc vault.Doc) (shown func(item.ID) bool, _ error) {
 	if !c.IsGuestOf(doc) {
-		return func(item.ID) bool { return true }, nil
+		replaced, err := c.replacedVersions(doc)
+		return func(id item.ID) bool { return !replaced[id] }, err
 	}
 	log, err := c.Vault.Log(doc.Scope, doc.Resource)
 	if err != nil {

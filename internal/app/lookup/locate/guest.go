@@ -5,13 +5,16 @@ import (
 	"harborline/schema"
 )
 
-// CheckShown refuses a version that a guest is not shown.
+// CheckShown refuses a version that the user is not shown.
 func (f *Finder) CheckShown(at Document, version item.ID) error {
 	shown, err := f.Catalog.ShownVersions(at.Doc())
-	if err == nil && !shown(version) {
+	switch {
+	case err != nil || shown(version):
+		return err
+	case f.Catalog.IsGuestOf(at.Doc()):
 		return schema.Errorf(schema.CodeNotFound, "a guest has only the current text, and their own work that the team has yet to take in")
 	}
-	return err
+	return schema.Errorf(schema.CodeNotFound, "that version has words which a colleague had taken out of its original, so only writers are shown it")
 }
 
 // ErrHeldBack is the answer to a guest who asks for a copy that the team has taken back for now.

@@ -98,6 +98,10 @@ func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 		return err
 	} else if !done && !blanked.merged {
 		return j.holdOnce(there, edit)
+	} else if same, err := j.same(blanked, &draft{Entry: there}); same || err != nil {
+		return err
+	} else if err := j.hideFromReaders(j.scope, there); err != nil {
+		return err
 	}
 	_, err = j.update(there, blanked)
 	return err
@@ -127,6 +131,8 @@ func (j *joiner) holdOnce(there vault.Entry, edit *draft) error {
 	topic := heldTopic + edit.Version.String()
 	notes, err := j.Vault.Notes(there.Scope, topic)
 	if err != nil || there.Deleted || slices.ContainsFunc(notes, func(n vault.Note) bool { return j.Vault.NotedWith(there.Scope, n, authority.Write) }) {
+		return err
+	} else if err := j.hideFromReaders(j.scope, there); err != nil {
 		return err
 	} else if err := j.hold(there); err != nil {
 		return err

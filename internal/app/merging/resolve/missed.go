@@ -389,10 +389,16 @@ func (s Settler) CutCopy(ctx context.Context, m Missed, copied vault.Doc) error 
 	if m.unblanked {
 		m.sources = nil
 	}
-	switch done, err := j.blankInPlace(blanked, m.cuts, m.sources...); {
-	case err != nil:
+	done, err := j.blankInPlace(blanked, m.cuts, m.sources...)
+	if err != nil {
 		return err
-	case (m.whole || !done) && !reviewed:
+	}
+	holds := (m.whole || !done) && !reviewed
+	if same, err := j.same(blanked, &draft{Entry: there}); err != nil || same && !holds {
+		return err
+	} else if err := j.hideFromReaders(m.taken.Original.Scope, there); err != nil {
+		return err
+	} else if holds {
 		return j.hold(there)
 	}
 	_, err = j.update(there, blanked)

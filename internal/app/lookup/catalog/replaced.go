@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"slices"
+
+	"harborline/internal/app/lookup/note"
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// When a late redaction reaches a copy or a move with new readers, the versions that it replaces still have the words.
+// They are shown only to those who may write there, who need them to review the repair. Nothing is destroyed.
+
+// HidesVersions reports whether [Catalog.ShownVersions] may be false for any version of a document.
+func (c *Catalog) HidesVersions(doc vault.Doc) bool {
+	replaced, err := c.replacedVersions(doc)
+	return len(replaced) > 0 || err != nil || c.IsGuestOf(doc)
+}
+
+// replacedVersions returns those of a document that this device's user is no longer shown.
+func (c *Catalog) replacedVersions(doc vault.Doc) (map[item.ID]bool, error) {
+	if level, _ := c.LevelIn(doc.Scope); level >= authority.Write { // on failure it is none
+		return nil, nil
+	} else if held, _ := c.Node.Latest.Document(doc.Scope.Space, doc.Resource); held.Versions < 2 {
+		return nil, nil
+	}
+	notes, err := c.Vault.Labels(doc.Scope, note.ReplacedTopic+doc.Resource.String())
+	var tips []item.ID
+	for _, n := range notes {
+		if len(n.Value) == len(item.ID{}) && c.Vault.NotedWith(doc.Scope, n, authority.Write) {
+			tips = append(tips, item.ID(n.Value))
+		}
+	}
+	if len(tips) == 0 || err != nil {
+		return nil, err
+	}
+	log, err := c.Vault.Log(doc.Scope, doc.Resource)
+	if err != nil {
+		return nil, err
+	}
+	current, err := c.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
+	if vault.Unknown(err) {
+		return nil, err
+	}
+	replaced := withWordsOf(log, tips)
+	delete(replaced, current.Version)
+	return replaced, nil
+}
+
+// withWordsOf returns some versions, all that they build on, and all that was built on those alone without a repair or a review.
+func withWordsOf(log []vault.Revision, tips []item.ID) map[item.ID]bool {
+	has := map[item.ID]bool{}
+	for _, r := range slices.Backward(log) {
+		if has[r.Version] || slices.Contains(tips, r.Version) {
+			has[r.Version] = true
+			for _, parent := range r.Parents {
+				has[parent] = true
+			}
+		}
+	}
+	for _, r := range log {
+		decides := r.Action == document.Accepted || r.Action == document.Restored
+		if !decides && len(r.Parents) > 0 && !slices.ContainsFunc(r.Parents, func(id item.ID) bool { return !has[id] }) {
+			has[r.Version] = true
+		}
+	}
+	return has
+}
