@@ -172,3 +172,34 @@ func TestOnlyAPersonsDecisionSparesASecondCopyItsReview(t *testing.T) {
 		wantText(t, c.ana, movedStory, draft+"More.\n")
 	})
 }
+
+func TestAnOfflineEditTakesAwayNoMovedFileForAFigureOrOnceThatIsReplaced(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		c := colleaguesIn(t)
+		dan := testnet.Device(t, "Dan", c.host)
+		c.withWide()
+		c.ana.Share(dan, "wide", client.Read)
+		files := map[string]struct{ first, his, hers string }{
+			"ships.csv": {"year,ships\n2026,12\n", "year,ships\n2026,13\n", "year,ships\n2026,12\n"},
+			"photo.raw": {"\x00harbour", "\x00harbour, retouched", "\x00ferry"},
+		}
+		for name, file := range files {
+			c.ana.Write("news:"+name, file.first, client.Saved)
+			c.ben.AwaitText("news:"+name, file.first)
+		}
+		whileOffline(c.ben, func() {
+			for name, file := range files {
+				c.ben.Write("news:"+name, file.his, client.Local)
+			}
+		})
+		for name, file := range files {
+			must(c.ana.Move(t.Context(), testnet.Doc("news:"+name), testnet.Doc("wide:"+name), client.WriteOptions{Consent: client.Consent{Confirmed: true}}))(t)
+			c.ana.Write("wide:"+name, file.hers, client.Saved)
+		}
+		c.ben.Start()
+		time.Sleep(2 * time.Minute)
+		for name, file := range files {
+			wantText(t, dan, "wide:"+name, file.hers)
+		}
+	})
+}

@@ -99,11 +99,14 @@ func TestAPutOfAnOldDownloadIsAskedAbout(t *testing.T) {
 				now, putAs := after(doc, first)
 				time.Sleep(time.Minute)
 				c.ben.AwaitText(now, cut)
-				_, err := c.ben.Put(ctx, testnet.Doc(putAs), strings.NewReader(kind.make(t, sourceName, otherName, "Soon.")), client.WriteOptions{})
+				_, err := c.ben.Put(ctx, testnet.Doc(putAs), strings.NewReader(kind.make(t, sourceName, otherName, "Soon.")), client.WriteOptions{Consent: client.Consent{Confirmed: true}})
 				if client.CodeOf(err) != client.CodeHeld {
 					t.Fatalf("%s: the put gives %v", event, err)
 				}
 				c.download(c.ben, now)
+				if now == putAs { // A new download does not excuse the old file.
+					wantCode(t, errorOf(c.ben.Put(ctx, testnet.Doc(now), strings.NewReader(named), client.WriteOptions{})), client.CodeHeld)
+				}
 				for _, more := range []string{"Soon.", "Later.", "Soon."} { // Neither an edit of a new download is asked about, nor his own change of mind.
 					c.ben.Write(now, kind.make(t, "[...]", otherName, more), client.Saved)
 				}
@@ -111,6 +114,19 @@ func TestAPutOfAnOldDownloadIsAskedAbout(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnEditOfANewDownloadMaySetAValueBack(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		const plan = "news:plan.csv"
+		c := colleaguesIn(t)
+		for _, text := range []string{"story,status\nharbour,draft\n", "story,status\nharbour,review\n"} {
+			c.ana.Write(plan, text, client.Saved)
+			c.ben.AwaitText(plan, text)
+			c.download(c.ben, plan)
+		}
+		c.ben.Write(plan, "story,status\nharbour,draft\npier,draft\n", client.Saved)
+	})
 }
 
 func TestADoubtTravelsWithItsText(t *testing.T) {
@@ -217,6 +233,9 @@ func testADoubtTravels(t *testing.T, kind fileKind, bens string) {
 	}
 
 	ordinary, name := kind.make(t, "Jones", "Smith", "Soon."), "news:ordinary"+path.Ext(doc)
+	if kind.ext == ".md" { // It shares three words with the side that lost.
+		ordinary = "Parents have asked the clerk " + sourceName + " for a playground.\n"
+	}
 	c.ana.Write(name, ordinary, client.Saved)
 	dan.AwaitText(name, ordinary)
 	if open, err := c.ana.Questions(ctx, testnet.Doc(name)); len(open) > 0 || err != nil {

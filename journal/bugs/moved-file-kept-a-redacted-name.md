@@ -10,4 +10,4 @@
 
 **Test.** `TestALateRedactionReachesEachTextThatWasMadeMeanwhile`: a copy, a move and a publication, of prose, a table, a Word file and a photo, each with a redaction and with an edit that only adds.
 
-**Cost.** Any offline edit that changes a cell, or a photo, takes the moved file away until a writer accepts it, as it does a copy. Bob's edit still waits at the old place, so there are two things to review.
+**Cost.** An offline edit that takes a word out of a table, or changes a photo, takes the moved file away until a writer accepts it, as it does a copy. Its public copy goes too. The first fix did so even for 12 changed to 13, and for a photo that the mover had replaced since. A tester (a model) found that, and both are now spared. Bob's edit still waits at the old place, so there are two things to review.

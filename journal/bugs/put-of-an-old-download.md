@@ -8,6 +8,8 @@
 
 **Fix.** `get -o`, `get > FILE`, exports and the web app's downloads record the version as *kept*, under its document and its file name (`handouts/kept.go`). If the document has changed since, a put is asked the question of `revival`, as an import is, and the audience guard holds it (`documents/downloads.go`). That follows the document through renames, moves and deletion, and covers a file of the same name that is put elsewhere. After an erasure there is nothing to compare, so it asks if the device has no download of the current text, or the file fills a `[...]`.
 
+A tester (a model) broke the first fix twice. `--yes` answered the question unseen, and now only `--bring-back` or a yes to this question does. And setting a value back in a new download was refused, so once the current text has been downloaded, only a word that is written like a name is asked about.
+
 **Other options.**
 
 - Building on the downloaded version and merging, as the issue proposed. The base would be a guess once there are two downloads, and a guess must not rewrite a text.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"harborline/internal/app/guard/audience"
 	"harborline/internal/app/lookup/locate"
 	"harborline/internal/app/merging/revival"
-	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -33,6 +33,23 @@ type upload struct {
 	// head is the start of content, once that has been needed. file describes it.
 	head []byte
 	file *revival.File
+}
+
+// pass takes the content through the guard. A yes that was given for its readers or its metadata does not answer for what it brings back.
+func (u *upload) pass(ctx context.Context, in vault.Scope, doc schema.Doc, w *vault.Write, opts schema.WriteOptions) (passed audience.Passed, err error) {
+	var doubts []schema.Warning
+	if opts.Base == "" && !opts.BringBack && opts.Answers != schema.QuestionBringBack {
+		if doubts, err = u.doubts(ctx, in, w); err != nil {
+			return passed, err
+		}
+	}
+	opts.Confirmed = opts.Confirmed && len(doubts) == 0
+	passed, err = u.Disclosure.Pass(ctx, in, doc, u.content, opts.Consent, doubts...)
+	if held, is := errors.AsType[*schema.Error](err); is && held.Disclosure != nil && len(doubts) > 0 {
+		held.Disclosure.Question = schema.QuestionBringBack
+		err = held.WithHint("download it again and repeat your changes; to write it all the same, pass --bring-back")
+	}
+	return passed, err
 }
 
 // doubts returns what the user must be asked before the write. It has that fail if the text which was compared is replaced meanwhile.
@@ -66,7 +83,7 @@ func (u *upload) doubts(ctx context.Context, in vault.Scope, w *vault.Write) ([]
 		if q, err := u.ask(ctx, trail, kept, replaces); err != nil {
 			return nil, err
 		} else if q != nil {
-			return []schema.Warning{{Kind: schema.WarnHidden, Field: "the document has changed since you downloaded it", Value: q.String()}}, nil
+			return []schema.Warning{{Kind: schema.WarnHidden, Field: "it may be from an earlier download", Value: q.String()}}, nil
 		}
 	}
 	return nil, ctx.Err()
@@ -112,14 +129,13 @@ func (u *upload) ask(ctx context.Context, trail vault.Trail, kept map[item.ID]bo
 		if last.Version == trail.Current.Version {
 			edit.Cut = cut
 		}
-		if q := ask(ctx, u.file, edit); q != nil {
+		// With the current text at hand, the user may only be setting a value back. An earlier file would bring the same words.
+		if q := ask(ctx, u.file, edit); q != nil && (stale || !replaces || q.Words == "" || u.Settler().MayBringName(ctx, u.head, last)) {
 			return q, nil
 		} else if !replaces || scope.Erasures(doc.Resource) == 0 || u.holdsAll(trail.Docs[0], kept) {
 			continue
 		}
-		if fills, err := u.fillsBlank(last); err != nil {
-			return nil, err
-		} else if stale || fills {
+		if stale || u.Settler().FillsBlank(ctx, u.head, last) {
 			if q := scope.AskErased(ctx, u.file, edit); q != nil {
 				return q, nil
 			}
@@ -154,16 +170,6 @@ func (s *Service) lastText(doc vault.Doc) (vault.Entry, error) {
 		return s.Vault.Stat(doc.Scope, doc.Resource, last.Parents[0])
 	}
 	return last, err
-}
-
-// fillsBlank reports whether the file has fewer of a redaction's blanks than a version.
-func (u *upload) fillsBlank(version vault.Entry) (bool, error) {
-	content, err := u.Vault.Open(version.Scope, version.Resource, version.Version)
-	if err != nil {
-		return false, err
-	}
-	text, err := io.ReadAll(io.LimitReader(content, revival.MaxCompared))
-	return bytes.Count(u.head, []byte(merge.Blank)) < bytes.Count(text, []byte(merge.Blank)), err
 }
 
 // read describes the content, and leaves it to be read again. Of a file that is too large to compare it learns only that.

@@ -55,14 +55,7 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		if err := audience.CheckSize(in, opts.Size); err != nil {
 			return vault.Entry{}, err
 		}
-		file := &upload{Service: s, content: content}
-		var doubts []schema.Warning
-		if opts.Base == "" && !opts.Confirmed && !opts.BringBack {
-			if doubts, err = file.doubts(ctx, in, &w); err != nil {
-				return vault.Entry{}, err
-			}
-		}
-		passed, err := s.Disclosure.Pass(ctx, in, doc, file.content, opts.Consent, doubts...)
+		passed, err := (&upload{Service: s, content: content}).pass(ctx, in, doc, &w, opts)
 		if err != nil {
 			return vault.Entry{}, err
 		}

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"harborline/client"
+	"harborline/schema"
 )
 
 // consentFlags belong to a command that can show a file to new readers.
@@ -32,7 +34,7 @@ func withConsent[T any](ctx context.Context, e *env, f consentFlags, write func(
 	e.listWarnings("A cleaned copy would leave out:", held.Disclosure.Removed)
 	e.listWarnings("Its readers could find:", held.Disclosure.Warnings)
 	if !isTerminal(e.Stdin) {
-		return out, usage("pass --yes to go ahead", "it was not written: there is no terminal to confirm at")
+		return out, usage(cmp.Or(when(held.Disclosure.Question == schema.QuestionBringBack, held.Hint), "pass --yes to go ahead"), "it was not written: there is no terminal to confirm at")
 	}
 	if err := e.confirm(ctx, "Go ahead?"); err != nil {
 		return out, err

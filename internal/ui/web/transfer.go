@@ -28,7 +28,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 		reply(w, client.Written{}, s.peer.CheckPut(r.Context(), doc, r.Body))
 		return
 	}
-	opts := consenting(client.Consent{Confirmed: query.Get("confirmed") == "true", KeepMetadata: query.Get("keep_metadata") == "true"})
+	opts := consenting(client.Consent{Confirmed: query.Get("confirmed") == "true", Answers: query.Get("answers"), KeepMetadata: query.Get("keep_metadata") == "true"})
 	opts.Create, opts.Size = query.Get("replace") != "true", r.ContentLength
 	written, err := s.peer.Put(r.Context(), doc, r.Body, opts)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -37,13 +38,17 @@ func (s Settler) Duplicated(ctx context.Context, file []byte, parents []vault.En
 	}
 	gain, sum := merge.GainOf(text, before...), sha256.Sum256(file)
 	runs, old := merge.Runs(nil), merge.Runs(nil)
+	allRuns := sync.OnceValue(func() merge.Runs { return merge.RunsOf(text) })
 	var words []string
 	unknown := false
 	for _, g := range all {
 		if g.whole != nil && runs == nil {
-			runs, old = merge.RunsOf(text), merge.RunsOf(before...)
+			runs, old = allRuns(), merge.RunsOf(before...)
 		}
 		brought, whole := gain.Brings(g.settings), 2*g.whole.Shared(runs) > len(g.whole) && 2*g.whole.Shared(old) <= len(g.whole)
+		if len(brought) > 0 && g.start != nil && !g.sharesPassage(allRuns()) {
+			brought = nil
+		}
 		if len(brought) == 0 && len(before) == 0 && bytes.Equal(g.start, sum[:]) {
 			whole = true
 		}
@@ -82,9 +87,10 @@ type guarded struct {
 	merge    item.ID
 	settings merge.Settings
 	whole    merge.Runs
-	// words and start, which is the SHA-256 of its [vault.ComparedStart], are set for the side of a clash.
-	words []string
-	start []byte
+	// The rest is for the side of a clash. passages have its words, and start is the SHA-256 of its [vault.ComparedStart].
+	words    []string
+	passages []merge.Runs
+	start    []byte
 }
 
 // guardedByVersion spares reading every asked story again for each key that is typed in another.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"unicode"
 
 	"harborline/internal/app/lookup/note"
 	"harborline/internal/authority"
@@ -97,6 +99,9 @@ func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 	if done, err := j.blankFrom(base, blanked, owed); err != nil {
 		return err
 	} else if !done && !blanked.merged {
+		if small, err := j.lacksOnlySmallFigure(edit, blanked, owed); small || err != nil {
+			return err
+		}
 		return j.holdOnce(there, edit)
 	} else if same, err := j.same(blanked, &draft{Entry: there}); same || err != nil {
 		return err
@@ -107,7 +112,33 @@ func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 	return err
 }
 
-// owesUnread reports whether an edit has changed a moved file in a way that words cannot show.
+// lacksOnlySmallFigure reports whether all that an edit has cut from a file is digits, and too few to tell who someone is.
+func (j *joiner) lacksOnlySmallFigure(edit, file *draft, cuts merge.Cuts) (bool, error) {
+	has, _, errHas := j.wording(file)
+	kept, _, errKept := j.wording(edit)
+	partly, err := j.anyReadInPart(edit, file)
+	if err := errors.Join(errHas, errKept, err); err != nil || partly {
+		return false, err
+	}
+	isGap := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) } // The figures of a row can pass for one word.
+	stays, gone := map[string]bool{}, ""
+	for piece := range strings.FieldsFuncSeq(kept, isGap) {
+		stays[piece] = true
+	}
+	for piece := range strings.FieldsFuncSeq(strings.Join(wordsAt(has, cuts.Returned(has)), " "), isGap) {
+		if strings.ContainsFunc(piece, unicode.IsLetter) || len(gone) > maxSmallFigure {
+			return false, nil
+		} else if !stays[piece] {
+			gone += piece
+		}
+	}
+	return len(gone) <= maxSmallFigure, nil
+}
+
+// maxSmallFigure is the length of a year.
+const maxSmallFigure = 4
+
+// owesUnread reports whether an edit has changed a moved file in a way that words cannot show. One without words counts only until it is replaced there.
 func (j *joiner) owesUnread(moved, there vault.Entry, edit *draft) (bool, error) {
 	base, err := j.baseAfterMove(moved, edit.Version)
 	if err != nil || base.Deleted || base.merged || j.wasWaived(moved, there, edit) {
@@ -119,8 +150,17 @@ func (j *joiner) owesUnread(moved, there vault.Entry, edit *draft) (bool, error)
 	} else if changes, err := j.changesUnread(step{base.Version, edit.Version}, !known); !changes {
 		return false, err
 	}
-	same, err := j.same(edit, &draft{Entry: there})
-	return !same && err == nil, err
+	now := &draft{Entry: there}
+	if same, err := j.same(edit, now); same || err != nil || known {
+		return !same && err == nil, err
+	}
+	took, err := j.load(j.Vault.TextOf(vault.Doc{Scope: j.scope, Resource: j.resource}, moved.Version))
+	if isLost(err) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	return j.same(took, now)
 }
 
 // heldTopic, with the ID of an edit that a move has left behind, says that the moved file has been held for it.

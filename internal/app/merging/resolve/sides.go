@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"slices"
+	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -82,7 +83,7 @@ func (j *joiner) guardedInSide(side, base, other *draft) (*guarded, error) {
 		if g.words = slices.DeleteFunc(wordsAt(text, cuts.Returned(text)), merge.VocabularyOf(theirs).Has); len(g.words) == 0 && !partly {
 			return nil, nil
 		}
-		g.settings = merge.SettingsOf(g.words, text)
+		g.settings, g.passages = merge.SettingsOf(g.words, text), passagesWith(g.words, text)
 	}
 	content, err := j.open(side)
 	if err != nil {
@@ -92,6 +93,22 @@ func (j *joiner) guardedInSide(side, base, other *draft) (*guarded, error) {
 	_, err = io.Copy(sum, io.LimitReader(content, vault.ComparedStart))
 	g.start = sum.Sum(nil)
 	return g, err
+}
+
+// passagesWith returns the sentences, or rows, of a text that have some words.
+func passagesWith(words []string, text string) (passages []merge.Runs) {
+	for passage := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune("\n.!?。！？", r) }) {
+		if slices.ContainsFunc(words, merge.VocabularyOf(passage).Has) {
+			passages = append(passages, merge.RunsOf(passage))
+		}
+	}
+	return passages
+}
+
+// sharesPassage reports whether a text has half of one of a side's passages. Nobody has asked about a side's words, and
+// unrelated stories name the same people, so a few words in a row are not enough. The runs at the ends of a passage do not count.
+func (g guarded) sharesPassage(text merge.Runs) bool {
+	return slices.ContainsFunc(g.passages, func(passage merge.Runs) bool { return 2*passage.Shared(text) >= len(passage)-2 })
 }
 
 // undoneByCopy reports whether a conflict copy may have what was taken out of its document, and returns those words if they are known. In doubt it has.
