@@ -86,6 +86,11 @@ func testALateRedaction(t *testing.T, kind fileKind, readable bool) {
 			t.Errorf("%s still has the name", name)
 		}
 	})
+	for line := range strings.SplitSeq(wordsFor(t, dan, "wide"), versionEnd) {
+		if strings.Contains(line, "-cut"+kind.ext) && strings.Contains(line, sourceName) {
+			t.Errorf("Dan reads the name in the history of %.20s", line)
+		}
+	}
 	for _, held := range must(c.ana.SetAside(ctx, "wide"))(t) { // A writer's decision stands.
 		if held.Path == "move-cut"+kind.ext {
 			must(c.ana.Accept(ctx, client.Doc{Scope: held.Scope, Resource: held.Resource}, held.Version, yes))(t)
@@ -165,5 +170,36 @@ func TestOnlyAPersonsDecisionSparesASecondCopyItsReview(t *testing.T) {
 		must(c.ana.Accept(ctx, client.Doc{Scope: held.Scope, Resource: held.Resource}, held.Version, client.WriteOptions{}))(t)
 		must(0, docs.Settler().HoldSecond(ctx, original, copied))(t)
 		wantText(t, c.ana, movedStory, draft+"More.\n")
+	})
+}
+
+func TestAnOfflineEditTakesAwayNoMovedFileForAFigureOrOnceThatIsReplaced(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		c := colleaguesIn(t)
+		dan := testnet.Device(t, "Dan", c.host)
+		c.withWide()
+		c.ana.Share(dan, "wide", client.Read)
+		files := map[string]struct{ first, his, hers string }{
+			"ships.csv": {"year,ships\n2026,12\n", "year,ships\n2026,13\n", "year,ships\n2026,12\n"},
+			"photo.raw": {"\x00harbour", "\x00harbour, retouched", "\x00ferry"},
+		}
+		for name, file := range files {
+			c.ana.Write("news:"+name, file.first, client.Saved)
+			c.ben.AwaitText("news:"+name, file.first)
+		}
+		whileOffline(c.ben, func() {
+			for name, file := range files {
+				c.ben.Write("news:"+name, file.his, client.Local)
+			}
+		})
+		for name, file := range files {
+			must(c.ana.Move(t.Context(), testnet.Doc("news:"+name), testnet.Doc("wide:"+name), client.WriteOptions{Consent: client.Consent{Confirmed: true}}))(t)
+			c.ana.Write("wide:"+name, file.hers, client.Saved)
+		}
+		c.ben.Start()
+		time.Sleep(2 * time.Minute)
+		for name, file := range files {
+			wantText(t, dan, "wide:"+name, file.hers)
+		}
 	})
 }
