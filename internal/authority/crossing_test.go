@@ -282,3 +282,25 @@ func TestSomeoneWhoIsMadeAnOwnerKeepsWhatTheyDidByTheirGrant(t *testing.T) {
 		equal(t, "her inviter is in after "+name, s.has("eve") != None, c.own.Until != 0)
 	}
 }
+
+func TestInviteesOutlastTheDateOfWhoeverChangedTheTermsIfTheirInviterDoes(t *testing.T) {
+	for _, ownerFirst := range []bool{true, false} {
+		s := desk(t)
+		s.replace("olga", "bob", Terms{Level: Admin, Until: summer})
+		steps := []func(){func() { s.replace("bob", "ida", Terms{Level: Write}) }, func() { s.grantOnTerms("olga", "ida", Terms{Level: Write}) }}
+		if ownerFirst {
+			slices.Reverse(steps)
+		}
+		steps[0]()
+		steps[1]()
+		equal(t, "the invitee's terms", s.liveTerms(t, "sam"), Terms{Level: Read})
+		equal(t, "he overstays", s.g.Overstays(dev("sam").ID(), summer), false)
+		revoked := s.apart()
+		grants := revoked.g.LiveGrantsTo(Audience{Person: who("ida")})
+		lasting := grants[slices.IndexFunc(grants, func(x Grant) bool { return x.By == who("olga") })]
+		revoked.add(must(revoked.g.Revoke(dev("olga"), lasting.ID, false)))
+		equal(t, "his terms once the lasting grant is revoked", revoked.liveTerms(t, "sam"), Terms{Level: Read, Until: summer})
+		s.reach(summer)
+		equal(t, "his level after that date", s.has("sam"), Read)
+	}
+}

@@ -39,13 +39,31 @@ func (c *calendar) own(x *grant) EndDate {
 	c.known[x] = day
 	// Each heir lasts no longer than its own chain. A renewal can only lengthen what came before it, and a replacement forgets that.
 	for at, next := x, c.g.nextHeir(x); next != at; at, next = next, c.g.nextHeir(next) {
-		if lasts := earliest(next.record.Until(), c.last(next.via)); c.g.replaces(next, at) {
+		if lasts := earliest(next.record.Until(), c.above(next)); c.g.replaces(next, at) {
 			day = lasts
 		} else {
 			day = later(day, lasts)
 		}
 	}
 	c.known[x] = day
+	return day
+}
+
+// above returns how long the chains last that give y's audience its terms: y's own, and that of each grant which stood beside it and gives as much.
+func (c *calendar) above(y *grant) EndDate {
+	g, day := c.g, c.last(y.via)
+	for _, z := range y.tally.grants {
+		if day == 0 {
+			break
+		}
+		own := false
+		for a := z; a != nil && y.to != nil; a = a.via {
+			own = own || a.signer.person == y.to
+		}
+		if z != y && !own && z.ownTerms().Covers(y.ownTerms()) && !g.endedFirst(z, y) && !g.deadIn(y, g.pastOf(z.at)) && !g.replaces(y, z) {
+			day = later(day, c.last(z.via))
+		}
+	}
 	return day
 }
 

@@ -126,11 +126,15 @@ func (g *Graph) nextHeir(x *grant) *grant {
 	if x.live() {
 		return g.current(x)
 	}
-	end := g.endOf(x).first // It is nil for a cut on trial.
-	endedEarlier := func(c *cut) bool { return end == nil || c != end && g.pastOf(end.at).has(c.at) }
 	return cmp.Or(g.latest(x.tally, func(y *grant) bool {
-		return (g.renews(y, x) || g.replaces(y, x)) && !g.deadIn(x, g.pastOf(y.at)) && !slices.ContainsFunc(slices.Collect(g.killers(y)), endedEarlier)
+		return (g.renews(y, x) || g.replaces(y, x)) && !g.deadIn(x, g.pastOf(y.at)) && !g.endedFirst(y, x)
 	}), x)
+}
+
+// endedFirst reports whether y was dead before x ended, if x has.
+func (g *Graph) endedFirst(y, x *grant) bool {
+	end := g.endOf(x).first // It is nil for a cut on trial too.
+	return slices.ContainsFunc(slices.Collect(g.killers(y)), func(c *cut) bool { return end == nil || c != end && g.pastOf(end.at).has(c.at) })
 }
 
 func (g *Graph) latest(t *tally, suits func(*grant) bool) (latest *grant) {

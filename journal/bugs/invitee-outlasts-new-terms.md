@@ -8,6 +8,8 @@
 
 **Fix.** `lastday.go` gives the last day of any grant, by the whole chain of each heir. When a date ends an heir, `Expire` also ends what was kept below the grant that it replaced. Rule 3 lets a host sign that.
 
-**Test.** `TestALastDayIsTheEarliestOnTheChainOfTheNewTerms`.
+The first fix ended invitees on that date even if someone else had given their inviter the same terms for good. The model tester "tfix2" found that. Such a grant now counts too.
+
+**Tests.** `TestALastDayIsTheEarliestOnTheChainOfTheNewTerms`, `TestInviteesOutlastTheDateOfWhoeverChangedTheTermsIfTheirInviterDoes`.
 
 **Cost.** A hostile host can end the kept invitees of someone who had new terms and has since gone. It could already end any grant with a date.
