@@ -9,6 +9,8 @@
 **Fix.** `merge/outline.go` reads with goldmark what each block stands under. A table's header counts as a heading. `merge/structure.go` follows a move, orders two additions at one place, and makes an addition clash with the deletion of its section.
 Those three rules cannot foresee every route, so the result is checked as well. An added or moved paragraph is marked if it stands under other words than it did for its writer, and so is a citation whose note differs. `Files` takes such a merge for a clash, since its callers cannot mark anything.
 
+A second tester then showed the same fault with a bold line, or one in capitals, as the heading. So any short first line with no stop now counts as the lowest kind of heading. That is a guess, and it only orders, marks or keeps a copy. Its price is a needless mark if a byline is changed while a colleague adds a paragraph.
+
 | Option | Outcome |
 |---|---|
 | Renumber footnotes, and move a row's cells | Not built. It is a guess that rewrites text |

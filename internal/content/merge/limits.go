@@ -23,6 +23,8 @@ const (
 	maxSlip = 8
 	// maxIndent is how far into a line the start of a block is looked for.
 	maxIndent = 64
+	// maxLabel is how many characters a line may have that passes for a heading.
+	maxLabel = 40
 	// maxSharers is how many new paragraphs may have a word that is still to tell which of them rewords an old one.
 	maxSharers = 64
 	// minRewording is the share of their words that a rewording has in common with a paragraph or a sentence, and minMoved that which shows it to be one at another place.

@@ -3,7 +3,10 @@ package merge
 import (
 	"bytes"
 	"sort"
+	"strings"
 	"sync"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/yuin/goldmark"
 	"github.com/yuin/goldmark/ast"
@@ -51,26 +54,48 @@ func outlineOf(story string) (o outline) {
 // add appends the blocks in a node.
 func (o *outline) add(source []byte, parent ast.Node, outer *block) {
 	under, first := outer, len(*o)
-	for node := parent.FirstChild(); node != nil; node = node.NextSibling() {
-		b := &block{}
-		if heading, is := node.(*ast.Heading); is {
-			for b.level = heading.Level; under != outer && under.level >= b.level; {
-				under = under.under
-			}
+	add := func(at Span, level int) {
+		for level > 0 && under != outer && under.level >= level {
+			under = under.under
 		}
-		if at, isLeaf := extentOf(node); isLeaf {
-			b.start, b.under = bytes.LastIndexByte(source[:at.Start], '\n')+1, under
-			b.wording = string(bytes.Join(bytes.Fields(source[at.Start:at.End]), nil))
-			if *o = append(*o, b); b.level > 0 {
-				under = b
-			}
-		} else if node.Type() == ast.TypeBlock {
+		wording := bytes.Join(bytes.Fields(source[at.Start:at.End]), nil)
+		b := &block{start: bytes.LastIndexByte(source[:at.Start], '\n') + 1, wording: string(wording), under: under, level: level}
+		if *o = append(*o, b); level > 0 {
+			under = b
+		}
+	}
+	for node := parent.FirstChild(); node != nil; node = node.NextSibling() {
+		at, isLeaf := extentOf(node)
+		switch heading, isHeading := node.(*ast.Heading); {
+		case !isLeaf && node.Type() == ast.TypeBlock:
 			o.add(source, node, under)
+		case !isLeaf:
+		case isHeading:
+			add(at, heading.Level)
+		case parent.Kind() == ast.KindDocument && node.Kind() == ast.KindParagraph && opensWithLabel(string(source[at.Start:at.End])):
+			if add(Span{at.Start, node.Lines().At(0).Stop}, labelLevel); node.Lines().Len() > 1 {
+				add(Span{node.Lines().At(1).Start, at.End}, 0)
+			}
+		default:
+			add(at, 0)
 		}
 		if kind := parent.Kind(); under == outer && len(*o) > first && (kind == ast.KindListItem || kind == extast.KindTable) {
 			under = (*o)[first]
 		}
 	}
+}
+
+// labelLevel is below that of every heading of Markdown's.
+const labelLevel = 7
+
+// opensWithLabel reports whether a paragraph's first line may be a heading, though it is not written as one. It is short, and is bold or has no stop.
+// Any lines after it are sentences that begin anew.
+func opensWithLabel(paragraph string) bool {
+	line, rest, _ := strings.Cut(strings.TrimSpace(paragraph), "\n")
+	line = strings.TrimSpace(line)
+	isBold := strings.HasPrefix(line, "**") && strings.HasSuffix(line, "**")
+	return utf8.RuneCountInString(line) <= maxLabel && isWord(line) && (isBold || !hasStop(line) && !strings.Contains(line, "]")) &&
+		(rest == "" || isStopped(rest) && !unicode.IsLower(firstRune(rest)))
 }
 
 // extentOf returns the bytes of a node that has text of its own. A row has that of its cells.

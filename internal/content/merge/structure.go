@@ -32,12 +32,12 @@ func (a *alteration) holder() int {
 	return absent
 }
 
-// addsHeading reports whether what follows an alteration would stand under a heading of its own.
+// addsHeading reports whether what follows an alteration would stand under a heading of its own. A short last line may only be unfinished.
 func (a *alteration) addsHeading() bool {
 	blocks := a.by.outline()
 	from := sort.Search(len(blocks), func(i int) bool { return a.by.tokenAt(blocks[i].start) >= a.now.start })
 	to := sort.Search(len(blocks), func(i int) bool { return a.by.tokenAt(blocks[i].start) >= a.now.end })
-	return slices.ContainsFunc(blocks[from:to], func(b *block) bool { return b.level > 0 })
+	return slices.ContainsFunc(blocks[from:to], func(b *block) bool { return b.level > 0 && (b.level < labelLevel || b != blocks[to-1]) })
 }
 
 // byStructure orders two additions of paragraphs at one place, for rule 1.

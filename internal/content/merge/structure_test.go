@@ -35,6 +35,15 @@ func TestAnAdditionKeepsItsMeaningOrTheMergeSaysSo(t *testing.T) {
 		"its entry is gone":        {base: ida + tom + eve, a: ida + eve, b: ida + tom + point + eve, want: ida + eve, clashes: true},
 		"its table is gone":        {base: "Top.|" + owed + "\nEnd.", a: "Top.|End.", b: "Top.|" + owed + row + "\nEnd.", want: "Top.|End.", clashes: true},
 
+		"its bold heading's section is gone": {base: "**On**|It is late.|**Off.**|He lied.", a: "**On**|It is late.", b: "**On**|It is late.|**Off.**|He lied.|" + added, want: "**On**|It is late.", clashes: true},
+		"its plain heading's section is gone": {
+			base: "ON\nIt is late.|Off the record:\nHe lied.", a: "ON\nIt is late.", b: "ON\nIt is late.|Off the record:\nHe lied.|" + added, want: "ON\nIt is late.", clashes: true,
+		},
+		"its plain heading has moved": {
+			base: "OFF|He lied.|ON|It is late.|It is shut.", a: "ON|It is late.|It is shut.|OFF|He lied.", b: "OFF|He lied.|" + added + "ON|It is late.|It is shut.", want: "ON|It is late.|It is shut.|OFF|He lied.|" + added,
+		},
+		"short lines are only each other's neighbours": {base: "Milk|Eggs|Tea", a: "Milk|Tea", b: "Milk|Eggs|Rice|Tea", want: "Milk|Rice|Tea"},
+
 		"only its heading is gone": {base: on + off, a: on + "The mayor took the money.", b: on + off + added, want: on + "The mayor took the money.|" + added, marked: []string{"His wife keeps the ledger."}},
 		"a heading is put above it": {
 			base: off + "He denies it.|" + todo, a: off + "## On the record|He denies it.|" + todo, b: off + "He denies it.|" + added + todo,
