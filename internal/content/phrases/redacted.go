@@ -13,8 +13,9 @@ import (
 func Redacted(before, after string) (gone List) {
 	parts := strings.SplitN(after, merge.Blank, maxBlanks+2)
 	for i := 1; i < len(parts); i++ {
-		left := parts[i-1]
+		left, walls := parts[i-1], ""
 		for i < len(parts)-1 && !hasWord(parts[i]) && joins(parts[i]) { // Blanks in a row stand for one phrase.
+			walls += parts[i]
 			i++
 		}
 		right := parts[i]
@@ -22,6 +23,7 @@ func Redacted(before, after string) (gone List) {
 		left, right = upToEdits(before, after, left, right)
 		words, sure := between(before, left, right)
 		if p, ok := Parse(Readable(words)); ok && sure && !slices.ContainsFunc(gone, func(known Phrase) bool { return known.joined == p.joined }) {
+			p.marks = strings.Join(strings.FieldsFunc(p.marks, func(r rune) bool { return r != ' ' && strings.ContainsRune(walls, r) }), "") // The redaction left those.
 			gone = append(gone, p)
 		}
 	}
