@@ -127,11 +127,11 @@ func TestUndoPutsNoCutNameIntoATextThatWasReplaced(t *testing.T) {
 func TestFinishingAClashAsksAboutBlanks(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
-	a := n.typists(t, "We met Petrov Quill.\n", away, "Courts desk")[0]
+	a := n.typists(t, "We met Petrov Quill Lund.\n", away, "Courts desk")[0]
 	mend := a.cut()
-	n.editor.Write(draft, "We met Mr Quill.\n", client.Saved)
-	a.selectText("Quill", 0)
-	a.press("nobody")
+	n.editor.Write(draft, "We met Mr Pavel Ivan Lund.\n", client.Saved)
+	a.selectText("Quill Lund", 0) // Both change Quill, so neither's words can be put in for the other name.
+	a.press("Young")
 	a.see("On this device only")
 	mend()
 	a.click("Compare wordings")
