@@ -203,3 +203,26 @@ func TestAnOfflineEditTakesAwayNoMovedFileForAFigureOrOnceThatIsReplaced(t *test
 		}
 	})
 }
+
+func TestAnErasureWithdrawsAnUpdateThatWasMadeFromTheErasedPhoto(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		const photo = "paper:quay.raw"
+		n, ctx := paperIn(t), t.Context()
+		publish := func() client.Published {
+			return must(n.editor.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(photo), Despite: true}))(t)
+		}
+		first := n.reporter.Write(photo, "\x00quay, face", client.Replicated)
+		n.editor.AwaitText(photo, "\x00quay, face")
+		publish()
+		time.Sleep(time.Minute)
+		whileOffline(n.reporter, func() {
+			n.reporter.Write(photo, "\x00quay", client.Local)
+			wantCode(t, errorOf(n.reporter.Erase(ctx, eraseOf(photo, first.Version))), client.CodeTimeout)
+		})
+		n.editor.Write(photo, "\x00face", client.Replicated)
+		public := publish()
+		n.reporter.Start()
+		time.Sleep(2 * time.Minute)
+		n.serves(public.Link, "")
+	})
+}

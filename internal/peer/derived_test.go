@@ -89,12 +89,16 @@ func TestAPutOfAnOldDownloadIsAskedAbout(t *testing.T) {
 					now := move(doc, "news/few:moved"+kind.ext)
 					return now, now
 				},
+				"replaced":        func(doc, _ string) (string, string) { return doc, doc },
 				"saved-elsewhere": func(doc, _ string) (string, string) { return doc, "news:drafts/" + testnet.Doc(doc).Path },
 			} {
 				doc := "news:" + event + kind.ext
 				first := c.ana.Write(doc, named, client.Saved).Version
 				c.ben.AwaitText(doc, named)
 				c.download(c.ben, doc)
+				if event == "replaced" {
+					must(c.ana.Remove(ctx, testnet.Doc(doc), client.WriteOptions{}))(t)
+				}
 				c.ana.Write(doc, cut, client.Saved)
 				now, putAs := after(doc, first)
 				time.Sleep(time.Minute)
@@ -107,7 +111,7 @@ func TestAPutOfAnOldDownloadIsAskedAbout(t *testing.T) {
 				if now == putAs { // A new download does not excuse the old file.
 					wantCode(t, errorOf(c.ben.Put(ctx, testnet.Doc(now), strings.NewReader(named), client.WriteOptions{})), client.CodeHeld)
 				}
-				for _, more := range []string{"Soon.", "Later.", "Soon."} { // Neither an edit of a new download is asked about, nor his own change of mind.
+				for _, more := range []string{"soon", "later", "soon"} { // Neither an edit of a new download is asked about, nor his own change of mind.
 					c.ben.Write(now, kind.make(t, "[...]", otherName, more), client.Saved)
 				}
 				must(c.ben.Put(ctx, testnet.Doc(now), strings.NewReader(named), client.WriteOptions{BringBack: true}))(t)
@@ -126,6 +130,35 @@ func TestAnEditOfANewDownloadMaySetAValueBack(t *testing.T) {
 			c.download(c.ben, plan)
 		}
 		c.ben.Write(plan, "story,status\nharbour,draft\npier,draft\n", client.Saved)
+	})
+}
+
+func TestAfterAnErasureAPutIsAskedAboutOnlyIfItMayBeOfTheErasedDownload(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		const doc, named, cut = "news:tip.md", "We met Robin Example today.\n", "We met an official today.\n"
+		c, ctx := colleaguesIn(t), t.Context()
+		first := c.ana.Write(doc, named, client.Saved).Version
+		c.ben.AwaitText(doc, named)
+		c.download(c.ben, doc)
+		c.ana.Write(doc, cut, client.Saved)
+		must(c.ana.Erase(ctx, eraseOf(doc, first)))(t)
+		time.Sleep(time.Minute)
+		put := func(text string) error { // Its size is unknown, like that of a pipe.
+			return errorOf(c.ben.Put(ctx, testnet.Doc(doc), io.MultiReader(strings.NewReader(text)), client.WriteOptions{}))
+		}
+		wantCode(t, put(named), client.CodeHeld)
+		must(0, put(cut+"More.\n"))(t)
+
+		c.ana.AwaitText(doc, cut+"More.\n")
+		second := c.ana.Write(doc, named, client.Saved).Version
+		c.ben.AwaitText(doc, named)
+		c.download(c.ben, doc)
+		c.ana.Write(doc, cut, client.Saved)
+		must(c.ana.Erase(ctx, eraseOf(doc, second)))(t)
+		time.Sleep(time.Minute)
+		c.download(c.ben, doc)
+		wantCode(t, put(named), client.CodeHeld)
+		must(0, put("We met a clerk today.\n"))(t)
 	})
 }
 

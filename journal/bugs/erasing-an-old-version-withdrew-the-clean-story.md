@@ -6,8 +6,10 @@
 
 **Cause.** A writer may not withdraw, so she wrote a recall, which covers all of a document's publications, heard of or not.
 
-**Fix.** The erasure of some versions recalls only the public version that she saw, and those before it (`RecallVersion`). An update that was made from an erased version comes down as before.
+**Fix.** The recall that goes with an erasure of some versions names the versions that replaced them (`RecallBut`). It spares a publication of one of those, or of a successor.
 
-**Test.** `TestAnAdminsDeviceErasesWhatAWritersErasuresLeaveInThePublicScope` plays both orders.
+The first fix recalled only the public version that she had seen. A tester (a model) showed that this leaks: an admin's crop of the erased photo stayed public. An update is safe only if it can be shown to come from the clean text.
 
-**Cost.** A new kind of note. An admin's device of an earlier release ignores it, and withdraws only what was published from the erased version itself. An admin who erases offline still withdraws at once, and that wins over another admin's update.
+**Tests.** `TestAnAdminsDeviceErasesWhatAWritersErasuresLeaveInThePublicScope` plays both orders. `TestAnErasureWithdrawsAnUpdateThatWasMadeFromTheErasedPhoto` has the crop.
+
+**Cost.** One more note. An admin's device of an earlier release ignores it, and withdraws. An admin who erases offline still withdraws at once, and that wins over another admin's update.

@@ -10,13 +10,15 @@
 
 A tester (a model) broke the first fix twice. `--yes` answered the question unseen, and now only `--bring-back` or a yes to this question does. And setting a value back in a new download was refused, so once the current text has been downloaded, only a word that is written like a name is asked about.
 
+A second look found more. A put failed whenever a colleague saved during its upload, and now the question is only asked again. A file that is like a document which a colleague has deleted is asked about. After an erasure, so is the first put that adds a name, and a pipe that only appends to the current text passes.
+
 **Other options.**
 
 - Building on the downloaded version and merging, as the issue proposed. The base would be a guess once there are two downloads, and a guess must not rewrite a text.
 - Asking about every put that brings words back. A program that sets a field back and forth would stop working.
 - Counting every read as a download. The editor and any script read the current text all the time, so the latest read says nothing of the file.
 
-**Not covered.** A file that was downloaded on another device or through a pipe, or is put as a new document under another file name.
+**Not covered.** A file that was downloaded on another device or through a pipe, or is put as a new document under another file name. Nor is one whose whole document has been erased, since its name must then be forgotten.
 
 **Test.** `TestAPutOfAnOldDownloadIsAskedAbout`: five events, each for prose, a table and a Word file.
 

@@ -30,6 +30,8 @@ func (s *Service) Download(doc schema.Doc, version string) (*locate.Content, err
 type upload struct {
 	*Service
 	content io.Reader
+	// piped is set if its size was not known.
+	piped bool
 	// head is the start of content, once that has been needed. file describes it.
 	head []byte
 	file *revival.File
@@ -52,7 +54,7 @@ func (u *upload) pass(ctx context.Context, in vault.Scope, doc schema.Doc, w *va
 	return passed, err
 }
 
-// doubts returns what the user must be asked before the write. It has that fail if the text which was compared is replaced meanwhile.
+// doubts returns what the user must be asked before the write. It has the write check again if the document changes meanwhile.
 func (u *upload) doubts(ctx context.Context, in vault.Scope, w *vault.Write) ([]schema.Warning, error) {
 	if !u.Handouts.AnyKept() {
 		return nil, nil
@@ -61,12 +63,12 @@ func (u *upload) doubts(ctx context.Context, in vault.Scope, w *vault.Write) ([]
 	if err != nil {
 		return nil, err
 	}
-	var target vault.Doc
-	if now, err := u.Finder.Current(in, *w); err == nil {
-		target = vault.Doc{Scope: in, Resource: now.Resource}
-		origins[target] = true
-	} else if vault.Unknown(err) {
+	now, err := u.Finder.Current(in, *w)
+	target := vault.Doc{Scope: in, Resource: now.Resource}
+	if vault.Unknown(err) {
 		return nil, err
+	} else if err == nil {
+		origins[target] = true
 	}
 	for origin := range origins {
 		kept, err := u.Handouts.Kept(origin.Resource)
@@ -78,9 +80,16 @@ func (u *upload) doubts(ctx context.Context, in vault.Scope, w *vault.Write) ([]
 		trail := u.Vault.Trail(origin)
 		replaces := trail.Last() == target
 		if replaces && w.Check == nil {
-			w.Check = u.unchanged(trail.Current)
+			if err := u.read(); err != nil {
+				return nil, err
+			}
+			w.Check = u.askAgain(ctx, trail, kept)
 		}
-		if q, err := u.ask(ctx, trail, kept, replaces); err != nil {
+		q, err := u.ask(ctx, trail, kept, replaces)
+		if q == nil && err == nil && trail.Fate == vault.FateDeleted {
+			q, err = u.askAboutDeleted(ctx, trail.Current, now)
+		}
+		if err != nil {
 			return nil, err
 		} else if q != nil {
 			return []schema.Warning{{Kind: schema.WarnHidden, Field: "it may be from an earlier download", Value: q.String()}}, nil
@@ -89,15 +98,35 @@ func (u *upload) doubts(ctx context.Context, in vault.Scope, w *vault.Write) ([]
 	return nil, ctx.Err()
 }
 
-// unchanged returns a [vault.Write.Check] that fails once a version is no longer current.
-func (s *Service) unchanged(version vault.Entry) func() error {
+// askAgain returns a [vault.Write.Check] that fails if the document has changed during the upload, and the file may undo that.
+func (u *upload) askAgain(ctx context.Context, before vault.Trail, kept map[item.ID]bool) func() error {
 	return func() error {
-		now, err := s.Vault.Stat(version.Scope, version.Resource, item.ID{})
-		if err == nil && now.Version != version.Version && now.Author != s.Device.ID() {
-			return s.Conflict(now, "has changed during the upload")
+		trail := u.Vault.Trail(before.Docs[0])
+		if trail.Current.Version == before.Current.Version {
+			return nil
+		}
+		q, err := u.ask(ctx, trail, kept, true)
+		if q != nil {
+			return u.Conflict(trail.Current, "has changed during the upload, and "+q.String())
 		}
 		return err
 	}
+}
+
+// askAboutDeleted compares the file with a document that someone else has deleted. over is the version that it would replace, if there is one.
+func (u *upload) askAboutDeleted(ctx context.Context, end, over vault.Entry) (*revival.Question, error) {
+	if end.Author == u.Device.ID() {
+		return nil, nil
+	} else if err := u.read(); err != nil || over.Version != (item.ID{}) && !over.Deleted && !u.Settler().AddsName(ctx, u.head, over) {
+		return nil, err
+	}
+	last, err := u.lastText(vault.Doc{Scope: end.Scope, Resource: end.Resource})
+	if vault.Unknown(err) {
+		return nil, err
+	} else if err == nil && u.Settler().IsLike(ctx, u.head, last) {
+		return &revival.Question{Reason: revival.Gone}, nil
+	}
+	return nil, nil
 }
 
 // ask compares the file with a document wherever that has been. Unless the file replaces it, only the versions that it is like count.
@@ -113,7 +142,7 @@ func (u *upload) ask(ctx context.Context, trail vault.Trail, kept map[item.ID]bo
 	} else if err := u.read(); err != nil {
 		return nil, err
 	}
-	stale := replaces && !latest[trail.Current.Version]
+	stale := replaces && !latest[trail.Current.Version] && !u.appendsTo(trail.Current)
 	for _, doc := range trail.Docs {
 		last, err := u.lastText(doc)
 		if vault.Unknown(err) && replaces {
@@ -135,7 +164,7 @@ func (u *upload) ask(ctx context.Context, trail vault.Trail, kept map[item.ID]bo
 		} else if !replaces || scope.Erasures(doc.Resource) == 0 || u.holdsAll(trail.Docs[0], kept) {
 			continue
 		}
-		if stale || u.Settler().FillsBlank(ctx, u.head, last) {
+		if stale || u.Settler().FillsBlank(ctx, u.head, last) || !u.hasPutSinceGap(doc, latest) && u.Settler().AddsName(ctx, u.head, last) {
 			if q := scope.AskErased(ctx, u.file, edit); q != nil {
 				return q, nil
 			}
@@ -156,6 +185,27 @@ func (s *Service) beforeOwnFiles(now vault.Entry, kept map[item.ID]bool) (_ item
 		now = parent
 	}
 	return now.Version, len(left) > 0
+}
+
+// hasPutSinceGap reports whether this device has put a file since the latest of a document's versions to be erased.
+func (s *Service) hasPutSinceGap(doc vault.Doc, kept map[item.ID]bool) bool {
+	for _, r := range slices.Backward(s.Node.Reader.History(doc.Scope.Space, doc.Resource)) {
+		if r.AfterGap {
+			return false
+		} else if r.Author == s.Device.ID() && kept[r.ID] {
+			return true
+		}
+	}
+	return false
+}
+
+// appendsTo reports whether the content is a program's output that begins with all of a version.
+func (u *upload) appendsTo(version vault.Entry) bool {
+	if !u.piped || version.Size > int64(len(u.head)) {
+		return false
+	}
+	content, err := u.Vault.Open(version.Scope, version.Resource, version.Version)
+	return err == nil && hashesTo(xxhash.Sum64(u.head[:version.Size]))(content)
 }
 
 // holdsAll reports whether none of some versions has gone.

@@ -55,7 +55,7 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		if err := audience.CheckSize(in, opts.Size); err != nil {
 			return vault.Entry{}, err
 		}
-		passed, err := (&upload{Service: s, content: content}).pass(ctx, in, doc, &w, opts)
+		passed, err := (&upload{Service: s, content: content, piped: opts.Size == 0}).pass(ctx, in, doc, &w, opts)
 		if err != nil {
 			return vault.Entry{}, err
 		}

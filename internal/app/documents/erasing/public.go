@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/guard/audience"
 	"harborline/internal/app/lookup/locate"
 	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/app/publishing"
 	"harborline/internal/authority"
 	"harborline/internal/content/metadata"
@@ -106,7 +107,7 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 	case j.dryRun || len(doomed) == 0 && !unnames || !withdraws && !mayErase:
 		return nil
 	case !mayErase && !whole && public.Scope != at.Scope:
-		return j.Publishing.Publications().RecallVersion(at.Doc(), public)
+		return j.Publishing.Publications().RecallBut(at.Doc(), j.successorsOf(at, only))
 	case !mayErase:
 		return j.Publishing.Publications().Recall(at.Doc())
 	}
@@ -118,6 +119,18 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 	}
 	erasures, err := j.Publishing.EraseName(j.ctx, doc)
 	return j.note(public.Scope, erasures, err)
+}
+
+// successorsOf returns the versions that have taken the place of some, and that none of those builds on.
+func (j *job) successorsOf(at locate.Document, erased []item.ID) (next []item.ID) {
+	history := ancestry.Of(&j.Node.Reader, at.Scope.Space, at.Resource)
+	for r := range history.NewestFirst() {
+		follows := slices.ContainsFunc(r.Parents, func(id item.ID) bool { return slices.Contains(erased, id) })
+		if follows && !history.Includes(erased, []item.ID{r.ID}) {
+			next = append(next, r.ID)
+		}
+	}
+	return next
 }
 
 // copiesOf returns a test of whether a public version has the bytes of one of some private ones, as they are or cleaned. In doubt it has.

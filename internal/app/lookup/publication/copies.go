@@ -193,7 +193,7 @@ func (r Register) Stands(public vault.Entry) bool {
 
 // isDue reports whether a publication must come down, given its original's trail.
 func (r Register) isDue(link Link, c Copy, trail vault.Trail) bool {
-	if r.RecalledAlong(link, trail) || r.versionRecalled(c, trail) {
+	if r.RecalledAlong(link, trail) {
 		return true
 	} else if link.Serial == 0 {
 		return r.wasAsked(link, c, trail) || trail.Ended() && (c.Remote() || !r.withdrawnSince(link, c.Public))

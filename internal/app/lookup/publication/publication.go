@@ -61,7 +61,7 @@ func NewRegister(c *catalog.Catalog) Register {
 
 // Record notes that a public version is the copy of a version of a document. Only an admin's is believed.
 func (r Register) Record(of Doc, source item.ID, public vault.Entry) error {
-	_, recalls := r.recalls(of)
+	_, recalls := r.recalls(Link{Original: of})
 	return r.write(of, Terms{Public: public.Resource, Version: public.Version, Serial: public.Serial, Source: source, Recalls: recalls})
 }
 

@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -11,41 +12,60 @@ import (
 
 // A recall is a writer's word that all of a document's public copies must come down, those that the writer
 // has not heard of too. Recalls are numbered, and each applies to the publications that knew only of earlier ones.
+// The recall that goes with an erasure of some versions spares an update that was made from the text which replaced them.
 
 // Recall writes one.
-func (r Register) Recall(doc Doc) error {
+func (r Register) Recall(doc Doc) error { return r.RecallBut(doc, nil) }
+
+// RecallBut writes one that spares what is published from some versions, or from their successors.
+func (r Register) RecallBut(doc Doc, clean []item.ID) error {
 	var latest uint64
 	if err := r.Vault.WithEveryRead(func() { latest = r.LatestRecall(doc) }); err != nil { // A number that is too low would recall nothing.
 		return err
 	}
-	_, err := r.Vault.SetNote(doc.Scope, recallTopic+doc.Resource.String(), binary.BigEndian.AppendUint64(nil, latest+1))
+	number := binary.BigEndian.AppendUint64(nil, latest+1)
+	if len(clean) > 0 {
+		spared := slices.Clone(number)
+		for _, version := range clean[:min(len(clean), maxCopies)] {
+			spared = append(spared, version[:]...)
+		}
+		if _, err := r.Vault.SetNote(doc.Scope, sparedTopic+doc.Resource.String(), spared); err != nil {
+			return err
+		}
+	}
+	_, err := r.Vault.SetNote(doc.Scope, recallTopic+doc.Resource.String(), number)
 	return err
 }
 
-// RecallVersion is a recall of one public version and those before it. It spares an update that the writer has not heard of.
-func (r Register) RecallVersion(original Doc, public vault.Entry) error {
-	_, err := r.Vault.SetNote(original.Scope, versionTopic(original, public), binary.BigEndian.AppendUint64(nil, uint64(public.Serial)))
-	return err
-}
+// sparedTopic, with a document's ID, holds the number of a recall and the versions that it spares.
+const sparedTopic = "recall-spares/"
 
-func versionTopic(original Doc, public vault.Entry) string {
-	return recallTopic + original.Resource.String() + "/" + public.Resource.String()[:16]
-}
-
-// versionRecalled reports whether a copy's current version has been recalled, anywhere on its original's trail.
-func (r Register) versionRecalled(c Copy, trail vault.Trail) bool {
-	return !c.Remote() && slices.ContainsFunc(trail.Docs, func(doc Doc) bool {
-		notes, err := r.Vault.Notes(doc.Scope, versionTopic(doc, c.Public))
-		return err == nil && slices.ContainsFunc(notes, func(note vault.Note) bool { // The vault has noted the failure, so the verdict is not acted on.
-			return len(note.Value) == 8 && binary.BigEndian.Uint64(note.Value) >= uint64(c.Public.Serial) &&
-				r.Vault.NotedWith(doc.Scope, note, authority.Write) && r.level(note.Author, doc.Scope) >= authority.Write
-		})
+// spares reports whether a recall leaves a publication up. It cannot if the publisher had missed an earlier one too, whose note this one may have replaced.
+func (r Register) spares(recall vault.Note, link Link) bool {
+	if binary.BigEndian.Uint64(recall.Value) != link.Recalls+1 || link.Source == (item.ID{}) {
+		return false
+	}
+	doc := link.Original
+	notes, err := r.Vault.Notes(doc.Scope, sparedTopic+doc.Resource.String())
+	return err == nil && slices.ContainsFunc(notes, func(note vault.Note) bool {
+		spared, isOfRecall := bytes.CutPrefix(note.Value, recall.Value)
+		if !isOfRecall || note.Author != recall.Author || len(spared)%idSize != 0 {
+			return false
+		}
+		follows := map[item.ID]bool{}
+		for _, version := range r.Node.Reader.History(doc.Scope.Space, doc.Resource) {
+			follows[version.ID] = slices.ContainsFunc(version.Parents, func(id item.ID) bool { return follows[id] })
+			for id := range slices.Chunk(spared, idSize) {
+				follows[version.ID] = follows[version.ID] || item.ID(id) == version.ID
+			}
+		}
+		return follows[link.Source]
 	})
 }
 
 // Recalled reports whether a link's original has been recalled since the link was made.
 func (r Register) Recalled(link Link) bool {
-	inForce, _ := r.recalls(link.Original)
+	inForce, _ := r.recalls(link)
 	return inForce > link.Recalls
 }
 
@@ -56,13 +76,14 @@ func (r Register) RecalledAlong(link Link, trail vault.Trail) bool {
 
 // LatestRecall returns the [Terms.Recalls] of a publication that is made now.
 func (r Register) LatestRecall(doc Doc) uint64 {
-	_, latest := r.recalls(doc)
+	_, latest := r.recalls(Link{Original: doc})
 	return latest
 }
 
-// recalls returns the number of a document's latest recall that is in force, and of the latest of all. That of
+// recalls returns the number of the latest recall of a link's original that is in force for it, and of the latest of all. That of
 // someone who can no longer write is in force if they ended the document, since that shows it to have been in time.
-func (r Register) recalls(doc Doc) (inForce, latest uint64) {
+func (r Register) recalls(link Link) (inForce, latest uint64) {
+	doc := link.Original
 	notes, _ := r.Vault.Notes(doc.Scope, recallTopic+doc.Resource.String()) // with none, there has been no recall
 	for _, note := range notes {
 		if len(note.Value) != 8 || !r.Vault.NotedWith(doc.Scope, note, authority.Write) {
@@ -71,7 +92,7 @@ func (r Register) recalls(doc Doc) (inForce, latest uint64) {
 		number := binary.BigEndian.Uint64(note.Value)
 		latest = max(latest, number)
 		current, _ := r.Vault.Stat(doc.Scope, doc.Resource, item.ID{}) // one that cannot be read shows nothing
-		if current.Deleted && current.Author == note.Author || r.level(note.Author, doc.Scope) >= authority.Write {
+		if (current.Deleted && current.Author == note.Author || r.level(note.Author, doc.Scope) >= authority.Write) && !r.spares(note, link) {
 			inForce = max(inForce, number)
 		}
 	}

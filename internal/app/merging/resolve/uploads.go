@@ -2,7 +2,6 @@ package resolve
 
 import (
 	"context"
-	"errors"
 	"strings"
 
 	"harborline/internal/content/merge"
@@ -11,25 +10,41 @@ import (
 
 // This file compares a file that is about to be put with the version that it would replace.
 
-// MayBringName reports whether a file has a word that is written like a name, and has been taken out on the way to a version. In doubt it has.
-func (s Settler) MayBringName(ctx context.Context, file []byte, version vault.Entry) bool {
+// wordsOfBoth returns the wordings of a file and of a version, and whether both could be read.
+func (s Settler) wordsOfBoth(ctx context.Context, file []byte, version vault.Entry) (text, now string, known bool) {
 	j, d := s.joiner(ctx, version.Scope, version.Resource), &draft{}
 	d.setText(file)
 	text, known, errText := j.wording(d)
 	now, _, errNow := j.wording(&draft{Entry: version})
-	cuts, err := j.cutsOfAllTime(version)
-	if !known || errors.Join(errText, errNow, err) != nil {
+	return text, now, known && errText == nil && errNow == nil
+}
+
+// MayBringName reports whether a file has a word that is written like a name, and has been taken out on the way to a version. In doubt it has.
+func (s Settler) MayBringName(ctx context.Context, file []byte, version vault.Entry) bool {
+	text, now, known := s.wordsOfBoth(ctx, file, version)
+	cuts, err := s.joiner(ctx, version.Scope, version.Resource).cutsOfAllTime(version)
+	if !known || err != nil {
 		return true
 	}
 	cuts.Spare(now)
 	return cuts.ExposureIn(text) != merge.NoName
 }
 
-// FillsBlank reports whether a file has fewer of a redaction's blanks than a version. In doubt it has.
+// AddsName reports whether a file has a word that a version lacks, with a capital inside its sentence. One without words has none.
+func (s Settler) AddsName(ctx context.Context, file []byte, version vault.Entry) bool {
+	text, now, _ := s.wordsOfBoth(ctx, file, version)
+	return merge.NamesCutOf(text, now).ExposureIn(text) == merge.Name
+}
+
+// FillsBlank reports whether a file has fewer of a redaction's blanks than a version.
 func (s Settler) FillsBlank(ctx context.Context, file []byte, version vault.Entry) bool {
-	j, d := s.joiner(ctx, version.Scope, version.Resource), &draft{}
-	d.setText(file)
-	text, _, errText := j.wording(d)
-	now, _, err := j.wording(&draft{Entry: version})
-	return errText != nil || err != nil || strings.Count(text, merge.Blank) < strings.Count(now, merge.Blank)
+	text, now, _ := s.wordsOfBoth(ctx, file, version)
+	return strings.Count(text, merge.Blank) < strings.Count(now, merge.Blank)
+}
+
+// IsLike reports whether a file has most of the runs of a version's words.
+func (s Settler) IsLike(ctx context.Context, file []byte, version vault.Entry) bool {
+	text, now, _ := s.wordsOfBoth(ctx, file, version)
+	runs := merge.RunsOf(now)
+	return 2*runs.Shared(merge.RunsOf(text)) > len(runs)
 }
