@@ -13,6 +13,7 @@ import (
 	"harborline/internal/app/guard/audience"
 	"harborline/internal/app/lookup/locate"
 	"harborline/internal/app/merging/revival"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -117,7 +118,7 @@ func (u *upload) askAgain(ctx context.Context, before vault.Trail, kept map[item
 func (u *upload) askAboutDeleted(ctx context.Context, end, over vault.Entry) (*revival.Question, error) {
 	if end.Author == u.Device.ID() {
 		return nil, nil
-	} else if err := u.read(); err != nil || over.Version != (item.ID{}) && !over.Deleted && !u.Settler().AddsName(ctx, u.head, over) {
+	} else if err := u.read(); err != nil || over.Version != (item.ID{}) && !over.Deleted && u.Settler().AddedNames(ctx, u.head, over) == merge.NoName {
 		return nil, err
 	}
 	last, err := u.lastText(vault.Doc{Scope: end.Scope, Resource: end.Resource})
@@ -164,7 +165,7 @@ func (u *upload) ask(ctx context.Context, trail vault.Trail, kept map[item.ID]bo
 		} else if !replaces || scope.Erasures(doc.Resource) == 0 || u.holdsAll(trail.Docs[0], kept) {
 			continue
 		}
-		if stale || u.Settler().FillsBlank(ctx, u.head, last) || !u.hasPutSinceGap(doc, latest) && u.Settler().AddsName(ctx, u.head, last) {
+		if stale || u.Settler().FillsBlank(ctx, u.head, last) || !u.hasPutSinceGap(doc, latest) && u.Settler().AddedNames(ctx, u.head, last) == merge.Name {
 			if q := scope.AskErased(ctx, u.file, edit); q != nil {
 				return q, nil
 			}

@@ -30,10 +30,10 @@ func (s Settler) MayBringName(ctx context.Context, file []byte, version vault.En
 	return cuts.ExposureIn(text) != merge.NoName
 }
 
-// AddsName reports whether a file has a word that a version lacks, with a capital inside its sentence. One without words has none.
-func (s Settler) AddsName(ctx context.Context, file []byte, version vault.Entry) bool {
+// AddedNames returns the greatest exposure among the words of a file that a version lacks.
+func (s Settler) AddedNames(ctx context.Context, file []byte, version vault.Entry) merge.Exposure {
 	text, now, _ := s.wordsOfBoth(ctx, file, version)
-	return merge.NamesCutOf(text, now).ExposureIn(text) == merge.Name
+	return merge.NamesCutOf(text, now).ExposureIn(text)
 }
 
 // FillsBlank reports whether a file has fewer of a redaction's blanks than a version.
