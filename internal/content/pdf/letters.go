@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"image"
+	"iter"
 	"strings"
 	"unicode"
 
@@ -124,23 +125,35 @@ func (s sheet) judgeCrowded(ctx context.Context, letters []letter) error {
 	return errors.Join(err, s.setDrawn(true, off...))
 }
 
+// eachWord yields the position of each word's first letter, and its letters.
+func eachWord(letters []letter) iter.Seq2[int, []letter] {
+	return func(yield func(int, []letter) bool) {
+		first := 0
+		for i, l := range append(letters, letter{}) {
+			if strings.TrimSpace(l.text) != "" || l.tells() && !l.shows {
+				continue
+			} else if i > first && !yield(first, letters[first:i]) {
+				return
+			}
+			first = i + 1
+		}
+	}
+}
+
 // divideWords returns the words of which every letter shows, and the rest.
 func divideWords(letters []letter) (shown, hidden string) {
 	words := map[bool][]string{}
-	var word strings.Builder
-	whole := true
-	for _, l := range append(letters, letter{}) {
-		if strings.TrimSpace(l.text) != "" || l.tells() && !l.shows {
+	for _, all := range eachWord(letters) {
+		var word strings.Builder
+		whole := true
+		for _, l := range all {
 			if l.text == "" || strings.ContainsFunc(l.text, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }) {
 				l.text = string(unicode.ReplacementChar)
 			}
 			word.WriteString(l.text)
 			whole = whole && l.shows
-		} else if word.Len() > 0 {
-			words[whole] = append(words[whole], word.String())
-			word.Reset()
-			whole = true
 		}
+		words[whole] = append(words[whole], word.String())
 	}
 	return strings.Join(words[true], " "), strings.Join(words[false], " ")
 }

@@ -14,6 +14,8 @@ const (
 	// A page is drawn to fit pageWidth by pageHeight pixels.
 	pageWidth, pageHeight = 1400, 2800
 	pageQuality           = 88
+	// letterWidth is that of letter paper, in points.
+	letterWidth = 612
 	// scanSize is the longer side of a page whose words are to be recognised: 300 dots to the inch of A4.
 	scanSize = 3500
 	// A print has printDots to the inch, unless its longer side would then be under minPrint or over MaxPrint pixels.

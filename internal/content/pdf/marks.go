@@ -9,9 +9,14 @@ import (
 	"github.com/klippa-app/go-pdfium/requests"
 )
 
-// shades draws a page in grey, on white paper.
+// shades draws a page in grey, on white paper. Wider paper gets more pixels, or its small print would count as hidden.
 func (f *File) shades(index int) (*image.Gray, error) {
-	drawn, err := f.render(index, pageWidth, pageHeight, requests.RenderImageFormatGrayscale)
+	paper, err := f.engine.GetPageSize(&requests.GetPageSize{Page: f.page(index)})
+	if err != nil {
+		return nil, err
+	}
+	width := min(max(int(paper.Width*pageWidth/letterWidth), pageWidth), pageHeight)
+	drawn, err := f.render(index, width, pageHeight, requests.RenderImageFormatGrayscale)
 	if err != nil {
 		return nil, err
 	}

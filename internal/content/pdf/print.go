@@ -1,6 +1,7 @@
 package pdf
 
 import (
+	"context"
 	"errors"
 	"image"
 	"image/color"
@@ -28,7 +29,7 @@ type Letter struct {
 	Font string
 }
 
-// Print draws a page, counted from zero, without the text that is too faint to read. A picture editor could bring that out.
+// Print draws a page, counted from zero, without what [File.Look] finds hidden, which a picture editor could bring out.
 // It changes the page, so it is the last thing to ask of one.
 func (f *File) Print(index int) (p Print, _ error) {
 	paper, err := f.engine.GetPageSize(&requests.GetPageSize{Page: f.page(index)})
@@ -51,6 +52,9 @@ func (f *File) Print(index int) (p Print, _ error) {
 		return p, ErrDamaged
 	}
 	p.AllText = s.isAllText()
+	if j, err := f.judge(context.Background(), index); err != nil || j.leaveOut(p.Picture, side) != nil { // The sandbox bounds its time.
+		return p, ErrDamaged
+	}
 	return p, nil
 }
 
@@ -73,7 +77,7 @@ func (s sheet) wipeFaintText(page *image.RGBA, side int) error {
 	}
 	errOff := s.setDrawn(false, runs...)
 	bare, err := s.colours(side)
-	if err := errors.Join(errOff, err); err != nil {
+	if err := errors.Join(errOff, err, s.setDrawn(true, runs...)); err != nil {
 		return err
 	}
 	for i := 0; i < len(page.Pix); i += 4 {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/klippa-app/go-pdfium/enums"
+	"github.com/klippa-app/go-pdfium/references"
 	"github.com/klippa-app/go-pdfium/requests"
 	"github.com/klippa-app/go-pdfium/responses"
 )
@@ -32,73 +33,102 @@ type sheet struct {
 	objects []object
 }
 
+// judgement is what a page does not show. [File.Look] reports it, and [File.Print] leaves it out.
+type judgement struct {
+	sheet
+	letters []letter
+	// drawings are the intricate paths that leave no mark.
+	drawings []drawing
+	// undrawn are the places of the mark-ups that have no look, and redactions those of the marks that ask for something to be taken out.
+	undrawn, redactions []image.Rectangle
+}
+
 // Look draws a page several times, to find what it does not show. That changes the page, so it is the last thing to ask of one.
-func (f *File) Look(ctx context.Context, index int) (sight Sight, err error) {
-	s := sheet{File: f, index: index}
-	if sight.Undrawn, err = s.takeInAnnotations(); err != nil {
-		return sight, err
-	}
-	if s.whole, err = f.shades(index); err != nil {
-		return sight, err
-	}
-	if s.place, err = f.placementOf(index, s.whole.Rect.Size()); err != nil {
-		return sight, err
-	}
-	if s.objects, err = f.objectsOf(index, s.place); err != nil {
-		return sight, err
-	}
-	letters, err := s.judgeLetters(ctx)
+func (f *File) Look(ctx context.Context, index int) (sight Sight, _ error) {
+	j, err := f.judge(ctx, index)
 	if err != nil {
 		return sight, err
 	}
-	sight.Shown, sight.Hidden = divideWords(letters)
-	if sight.HidesDrawing, err = s.hidesDrawing(); err != nil {
-		return sight, err
-	}
-	sight.HidesPicture, err = s.hidesPicture(ctx)
+	sight.Shown, sight.Hidden = divideWords(j.letters)
+	sight.HidesDrawing, sight.Undrawn = len(j.drawings) > 0, len(j.undrawn) > 0
+	sight.HidesPicture, err = j.hidesPicture(ctx)
 	return sight, err
 }
 
-// takeInAnnotations makes objects of the page's fields and mark-ups, and reports whether one of them has no look.
-func (s sheet) takeInAnnotations() (undrawn bool, _ error) {
+func (f *File) judge(ctx context.Context, index int) (j judgement, err error) {
+	j.sheet = sheet{File: f, index: index}
+	if err := j.takeInAnnotations(); err != nil {
+		return j, err
+	}
+	if j.whole, err = f.shades(index); err != nil {
+		return j, err
+	}
+	if j.place, err = f.placementOf(index, j.whole.Rect.Size()); err != nil {
+		return j, err
+	}
+	if j.objects, err = f.objectsOf(index, j.place); err != nil {
+		return j, err
+	}
+	if j.letters, err = j.judgeLetters(ctx); err != nil {
+		return j, err
+	}
+	j.drawings, err = j.hiddenDrawings()
+	return j, err
+}
+
+// takeInAnnotations makes objects of the page's fields and mark-ups, and notes those that cannot do their work.
+func (j *judgement) takeInAnnotations() error {
+	s := j.sheet
 	count, err := s.engine.FPDFPage_GetAnnotCount(&requests.FPDFPage_GetAnnotCount{Page: s.page(s.index)})
 	if err != nil || count.Count == 0 {
-		return false, err
+		return err
 	}
-	if _, err := s.shades(s.index); err != nil { // Drawing gives a look to those that PDFium has one for.
-		return false, err
+	page, err := s.shades(s.index) // Drawing gives a look to those that PDFium has one for.
+	if err != nil {
+		return err
 	}
-	for i := range count.Count {
-		undrawn = undrawn || s.lacksLook(i)
+	place, err := s.placementOf(s.index, page.Rect.Size())
+	if err != nil {
+		return err
+	}
+	for note, err := range s.annotations(s.index) {
+		if err != nil {
+			return err
+		}
+		j.noteMarkup(note, place, page.Rect)
 	}
 	// Flattening overlooks the size that a page inherits.
 	bounds, err := s.engine.FPDF_GetPageBoundingBox(&requests.FPDF_GetPageBoundingBox{Page: s.page(s.index)})
 	if err != nil {
-		return false, err
+		return err
 	}
 	r := bounds.Rect
 	if _, err := s.engine.FPDFPage_SetCropBox(&requests.FPDFPage_SetCropBox{Page: s.page(s.index), Left: r.Left, Bottom: r.Bottom, Right: r.Right, Top: r.Top}); err != nil {
-		return false, err
+		return err
 	}
 	flat, err := s.engine.FPDFPage_Flatten(&requests.FPDFPage_Flatten{Page: s.page(s.index)})
 	if err == nil && flat.Result == responses.FPDFPage_FlattenResultFail {
 		err = ErrDamaged
 	}
-	return undrawn, err
+	return err
 }
 
 // coverNothing is the kinds of annotation that need no look of their own.
 var coverNothing = []enums.FPDF_ANNOTATION_SUBTYPE{enums.FPDF_ANNOT_SUBTYPE_LINK, enums.FPDF_ANNOT_SUBTYPE_POPUP, enums.FPDF_ANNOT_SUBTYPE_WIDGET}
 
-func (s sheet) lacksLook(annotation int) bool {
-	got, err := s.engine.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: s.page(s.index), Index: annotation})
-	if err != nil {
-		return false // The list may have holes.
+// noteMarkup takes a mark-up whose place is unknown to be anywhere on the page.
+func (j *judgement) noteMarkup(note references.FPDF_ANNOTATION, place placement, page image.Rectangle) {
+	box := page
+	if at, err := j.engine.FPDFAnnot_GetRect(&requests.FPDFAnnot_GetRect{Annotation: note}); err == nil {
+		box = place.box(float64(at.Rect.Left), float64(at.Rect.Bottom), float64(at.Rect.Right), float64(at.Rect.Top))
 	}
-	kind, errKind := s.engine.FPDFAnnot_GetSubtype(&requests.FPDFAnnot_GetSubtype{Annotation: got.Annotation})
-	look, errLook := s.engine.FPDFAnnot_HasKey(&requests.FPDFAnnot_HasKey{Annotation: got.Annotation, Key: "AP"})
-	_, err = s.engine.FPDFPage_CloseAnnot(&requests.FPDFPage_CloseAnnot{Annotation: got.Annotation})
-	return errors.Join(errKind, errLook, err) != nil || !look.HasKey && !slices.Contains(coverNothing, kind.Subtype)
+	kind, errKind := j.engine.FPDFAnnot_GetSubtype(&requests.FPDFAnnot_GetSubtype{Annotation: note})
+	look, errLook := j.engine.FPDFAnnot_HasKey(&requests.FPDFAnnot_HasKey{Annotation: note, Key: "AP"})
+	if errors.Join(errKind, errLook) != nil || !look.HasKey && !slices.Contains(coverNothing, kind.Subtype) {
+		j.undrawn = append(j.undrawn, box)
+	} else if kind.Subtype == enums.FPDF_ANNOT_SUBTYPE_REDACT {
+		j.redactions = append(j.redactions, box)
+	}
 }
 
 func (s sheet) all(kind enums.FPDF_PAGEOBJ) []object {
