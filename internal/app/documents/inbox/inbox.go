@@ -120,18 +120,25 @@ func (s *Service) MarkRead(ctx context.Context, req schema.MarkReadRequest) (rea
 	var added readState
 	for _, e := range v.entries {
 		id, into := [][32]byte{e.id()}, &added.Changes
-		if !req.All && !slices.ContainsFunc(req.Entries, func(text string) bool { return len(input.WithPrefix(id, text)) > 0 }) {
-			continue
-		} else if e.isThread() {
+		if e.isThread() {
 			into = &added.Threads
 		}
+		isRead := req.All || slices.ContainsFunc(req.Entries, func(text string) bool { return len(input.WithPrefix(id, text)) > 0 })
 		for _, m := range marksOver(e.unread, time.Now()) {
-			if e.kind == schema.InboxChange {
+			if !isRead {
+				m = m.hole()
+			} else if e.kind == schema.InboxChange {
 				m = v.changes.joined(m)
 			}
 			into.List = append(into.List, m)
 		}
-		read++
+		if isRead {
+			read++
+		}
+	}
+	if v.unknown > 0 { // What was unread may be among those documents.
+		added.Changes.List = append(added.Changes.List, v.changes.holesBeside(added.Changes)...)
+		added.Threads.List = append(added.Threads.List, v.threads.holesBeside(added.Threads)...)
 	}
 	if read == 0 {
 		return 0, nil

@@ -28,11 +28,19 @@ type mark struct {
 	From, To int64
 }
 
+// hole returns the mark that keeps the same times from counting as read by the floor. It runs backwards, so it covers nothing.
+func (m mark) hole() mark { return mark{Subject: m.Subject, From: m.To + 1, To: m.From} }
+
+func (m mark) isHole() bool { return m.From > m.To }
+
+// spares reports whether it is a hole over a time.
+func (m mark) spares(t int64) bool { return m.To <= t && t < m.From }
+
 // marks are one device's, for changes or for threads.
 type marks struct {
 	_    struct{} `cbor:",toarray"`
 	List []mark
-	// Floor stands for the marks that there was no room for: all that is no later counts as read.
+	// Floor stands for the marks that there was no room for: all that is no later counts as read, but for the holes in List.
 	Floor int64
 }
 
@@ -60,8 +68,26 @@ func marksOver(times map[subject][]time.Time, now time.Time) (list []mark) {
 	return list
 }
 
+// add takes in more marks, which must have a hole for all that is still unread. The floor rises over nothing whose hole is not kept.
 func (m *marks) add(more marks, now time.Time) {
-	m.List, m.Floor = append(m.List, more.List...), max(m.Floor, more.Floor)
+	holes := slices.DeleteFunc(slices.Clone(more.List), func(one mark) bool { return !one.isHole() })
+	slices.SortFunc(holes, func(a, b mark) int {
+		return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.From, b.From))
+	})
+	holes = slices.Compact(holes)
+	m.List, m.Floor = slices.DeleteFunc(append(m.List, more.List...), mark.isHole), max(m.Floor, more.Floor)
+	if m.trim(now); len(holes) > maxHoles {
+		m.Floor = min(m.Floor, holes[maxHoles].To-1)
+	}
+	for _, hole := range holes {
+		if hole.To <= m.Floor {
+			m.List = append(m.List, hole)
+		}
+	}
+}
+
+// trim drops the marks that others cover, and raises the floor over those that there is no room for.
+func (m *marks) trim(now time.Time) {
 	slices.SortFunc(m.List, func(a, b mark) int { return cmp.Or(cmp.Compare(b.To, a.To), cmp.Compare(a.From, b.From)) })
 	reach := map[subject]int64{}
 	m.List = slices.DeleteFunc(m.List, func(one mark) bool {
@@ -85,16 +111,46 @@ func (m *marks) add(more marks, now time.Time) {
 // coverage is the marks of all of a person's devices.
 type coverage struct {
 	bySubject map[subject][]mark
-	floor     int64
+	floors    []floor
+}
+
+// floor is one device's, with its holes.
+type floor struct {
+	height int64
+	holes  map[subject][]mark
 }
 
 func (c *coverage) add(m marks) {
-	if c.floor = max(c.floor, m.Floor); c.bySubject == nil {
+	if c.bySubject == nil {
 		c.bySubject = map[subject][]mark{}
 	}
+	own := floor{m.Floor, map[subject][]mark{}}
 	for _, one := range m.List {
-		c.bySubject[one.Subject] = append(c.bySubject[one.Subject], one)
+		into := c.bySubject
+		if one.isHole() {
+			into = own.holes
+		}
+		into[one.Subject] = append(into[one.Subject], one)
 	}
+	if m.Floor != 0 {
+		c.floors = append(c.floors, own)
+	}
+}
+
+// holesBeside returns the holes for what is still unread once some more has been read.
+func (c *coverage) holesBeside(read marks) (holes []mark) {
+	var fresh coverage
+	fresh.add(read)
+	for _, f := range c.floors {
+		for of, all := range f.holes {
+			for _, hole := range all {
+				if last := time.Unix(0, hole.From-1); !c.covers(of, last) && !fresh.covers(of, last) {
+					holes = append(holes, hole)
+				}
+			}
+		}
+	}
+	return holes
 }
 
 // joined stretches a mark over the earlier ones of its subject, so that watching a colleague type takes one mark.
@@ -109,7 +165,12 @@ func (c *coverage) joined(m mark) mark {
 
 func isAhead(t, now time.Time) bool { return t.After(now.Add(time.Hour)) }
 
-func (c *coverage) covers(of subject, written time.Time) bool {
+// covers reports whether something has been read. A mark or a hole may have it under any of its subjects.
+func (c *coverage) covers(of subject, written time.Time, alsoOf ...subject) bool {
 	t := written.UnixNano()
-	return c.floor != 0 && t <= c.floor || slices.ContainsFunc(c.bySubject[of], func(m mark) bool { return m.From <= t && t <= m.To })
+	has := func(among map[subject][]mark, is func(mark) bool) bool {
+		return slices.ContainsFunc(among[of], is) || slices.ContainsFunc(alsoOf, func(other subject) bool { return slices.ContainsFunc(among[other], is) })
+	}
+	return has(c.bySubject, func(m mark) bool { return m.From <= t && t <= m.To }) ||
+		slices.ContainsFunc(c.floors, func(f floor) bool { return t <= f.height && !has(f.holes, func(m mark) bool { return m.spares(t) }) })
 }

@@ -113,7 +113,14 @@ func (v scopeSurvey) run(ctx context.Context) {
 func (v scopeSurvey) isNews(c *change) bool {
 	noNewWords := c.action == document.Joined || c.action == document.Conflicted || c.action == document.Declined
 	return !noNewWords && c.dated.After(v.since) && (c.action == document.Mirrored || !v.isMine(c.author)) &&
-		!v.changes.covers(c.alone, c.written) && (c.typed || !v.changes.covers(c.inImport, c.written))
+		!v.isRead(c)
+}
+
+func (v scopeSurvey) isRead(c *change) bool {
+	if c.typed {
+		return v.changes.covers(c.alone, c.written)
+	}
+	return v.changes.covers(c.alone, c.written, c.inImport)
 }
 
 // addImports returns the changes that belong to none, in their order.
