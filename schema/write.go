@@ -132,6 +132,8 @@ type Imported struct {
 	Removed []Warning `json:"removed,omitempty"`
 	// LeftOut are the files that could not be imported.
 	LeftOut []LeftOut `json:"left_out"`
+	// Skipped counts, when the results of a search were copied, the documents that it could not wholly read. They may match too.
+	Skipped map[SkipReason]int `json:"skipped,omitempty"`
 	// Trouble is as in [Written].
 	Trouble string `json:"trouble,omitempty"`
 }

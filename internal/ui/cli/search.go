@@ -79,6 +79,7 @@ func (s searchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		e.noteStale(*found.Freshness)
 	}
 	if copies {
+		noteSkipped(e, found.Skipped)
 		return s.copy(ctx, e, c, client.Selection{Doc: client.Doc{Scope: s.In}, Query: req.Query}, client.Doc{Scope: s.CopyTo.Scope, Path: s.CopyTo.prefix()})
 	}
 	return e.result(found, func() {
@@ -89,14 +90,19 @@ func (s searchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		for _, scope := range found.LeftOut {
 			e.note("This leaves out some or all of %s: %s.", scope.ScopePath, scope.Reason)
 		}
-		if s.Skipped || len(found.Skipped) == 0 {
-			return
-		}
-		e.note("Not searched inside, or only in part (--skipped lists them):")
-		for _, reason := range slices.Sorted(maps.Keys(found.Skipped)) {
-			e.note("  %s: %s", count(found.Skipped[reason], "document"), skipReasons[reason])
+		if !s.Skipped {
+			noteSkipped(e, found.Skipped)
 		}
 	})
+}
+
+func noteSkipped(e *env, skipped map[client.SkipReason]int) {
+	if len(skipped) > 0 {
+		e.note("Not searched inside, or only in part (--skipped lists them):")
+	}
+	for _, reason := range slices.Sorted(maps.Keys(skipped)) {
+		e.note("  %s: %s", count(skipped[reason], "document"), skipReasons[reason])
+	}
 }
 
 func printHit(e *env, hit client.Hit, withSnippet bool) {

@@ -39,6 +39,8 @@ type copying struct {
 	// made are the copies that are there already, by path.
 	made  map[string]schema.Document
 	asked *questions
+	// skipped is what the search for the originals could not read.
+	skipped map[schema.SkipReason]int
 	// sent are the texts that have passed a door, by the path of their copy.
 	sent map[*door.Door]map[string]copyredact.Sent
 }
@@ -47,7 +49,7 @@ type copying struct {
 // A copy gets a link to its original, unless they belong to different identities.
 func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc, opts schema.WriteOptions) (out schema.Imported, err error) {
 	c := copying{Service: s, opts: opts, sides: map[string]Side{}, made: map[string]schema.Document{}, asked: newQuestions(opts),
-		sent: map[*door.Door]map[string]copyredact.Sent{}}
+		sent: map[*door.Door]map[string]copyredact.Sent{}, skipped: map[schema.SkipReason]int{}}
 	ctx = door.Begin(ctx, opts.Timeout)
 	if _, err := awaitsave.NewWait(opts); err != nil {
 		return out, err
@@ -80,7 +82,7 @@ func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc,
 		}
 	}, opts)
 	links := c.linkCopies(context.WithoutCancel(ctx))
-	if out.Removed = all.Removed; apitypes.Failed(err) {
+	if out.Removed, out.Skipped = all.Removed, c.skipped; apitypes.Failed(err) {
 		return out, err
 	}
 	return c.withMade(ctx, out, links)
@@ -175,6 +177,8 @@ func (c copying) find(ctx context.Context, req schema.SearchRequest, prefix stri
 		case found.Next == "" && len(hits) != found.Total:
 			return nil, errChanged()
 		}
+		clear(c.skipped)
+		maps.Copy(c.skipped, found.Skipped)
 	}
 	copies := map[string]bool{}
 	for _, hit := range hits {
