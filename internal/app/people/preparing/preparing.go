@@ -40,11 +40,12 @@ type Service struct {
 type terms struct {
 	lease         authority.LeaseSeconds
 	hosted, large bool
+	heads         []authority.RecordID
 }
 
 func (s *Service) termsOf(space authority.SpaceID) (terms, error) {
 	return catalog.InGraph(s.Node, space, func(g *authority.Graph) (terms, error) {
-		t := terms{lease: g.Lease(), hosted: len(g.Hosts()) > 0}
+		t := terms{lease: g.Lease(), hosted: len(g.Hosts()) > 0, heads: slices.Clone(g.Heads())}
 		most := maxReporting + len(g.Hosts()) + len(g.Relays())
 		t.large = t.prepared() && g.CountMembers(most+1) > most
 		return t, nil
@@ -112,8 +113,9 @@ func (s *Service) readiness(space authority.SpaceID) (schema.Readiness, error) {
 		return out, err
 	}
 	own, status := s.Self.Device.ID(), s.standing(space)
-	reports := map[identity.DeviceID][]note.Ready{}
-	for _, id := range s.Catalog.ReadableScopes(space) {
+	reports := map[identity.DeviceID][]report{}
+	scopes := s.Catalog.ReadableScopes(space)
+	for _, id := range scopes {
 		in := vault.Scope{Space: space, ID: id}
 		notes, err := catalog.ReadNotes[note.Ready](s.Vault, in)
 		if vault.Unknown(err) {
@@ -121,16 +123,22 @@ func (s *Service) readiness(space authority.SpaceID) (schema.Readiness, error) {
 		}
 		for _, n := range notes {
 			if n.Author != own || status == nil {
-				reports[n.Author] = append(reports[n.Author], n.Note)
+				reports[n.Author] = append(reports[n.Author], n)
 			}
 		}
 		if status != nil {
-			reports[own] = append(reports[own], s.reportOn(in, status))
+			reports[own] = append(reports[own], report{Note: s.reportOn(in, status), Heads: t.heads})
 		}
 	}
 	names := s.Names.In(space)
 	for device, person := range s.listed(space, t) {
-		described := judge(reports[device], t, time.Now())
+		described, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) (schema.DeviceReadiness, error) {
+			current := slices.DeleteFunc(reports[device], func(r report) bool { return !g.KnewLease(r.Heads) })
+			return judge(current, unheardOf(g, device, person, scopes, current), t, time.Now()), nil
+		})
+		if err != nil {
+			return out, err
+		}
 		described.Device, described.Name, described.This = device.String(), names[person.String()], device == own
 		out.Devices = append(out.Devices, described)
 	}
@@ -161,10 +169,12 @@ func (s *Service) listed(space authority.SpaceID, t terms) map[identity.DeviceID
 }
 
 // judge sums up a device's reports, one from each scope. Those about another lease, or that are older than it is long, say nothing.
-func judge(reports []note.Ready, t terms, now time.Time) schema.DeviceReadiness {
+// It lacks keys too if it has been let into a scope since.
+func judge(reports []report, letInSince bool, t terms, now time.Time) schema.DeviceReadiness {
 	var heard, noKeys, noContent bool
 	out := schema.DeviceReadiness{Lacks: []schema.Lack{}}
-	for _, r := range reports {
+	for _, one := range reports {
+		r := one.Note
 		until := time.Unix(min(max(r.At, 0), now.Unix()), 0).Add(t.length())
 		if r.Lease != uint64(t.lease) || t.length() > 0 && !until.After(now) {
 			continue
@@ -177,7 +187,7 @@ func judge(reports []note.Ready, t terms, now time.Time) schema.DeviceReadiness 
 	if !heard {
 		out.Lacks = append(out.Lacks, schema.LacksLease)
 	}
-	if noKeys {
+	if noKeys || heard && letInSince {
 		out.Lacks = append(out.Lacks, schema.LacksKeys)
 	}
 	if noContent {

@@ -11,8 +11,21 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/replicate"
 )
+
+// report is what a device said of itself. It is true only of the records that the device held then.
+type report = catalog.Authored[note.Ready]
+
+// unheardOf reports whether a device is given one of some scopes directly, and knew so at none of its reports.
+// To count those that it has through a group would show who is in that group.
+func unheardOf(g *authority.Graph, device identity.DeviceID, person identity.PersonID, scopes []authority.ScopeID, reports []report) bool {
+	return slices.ContainsFunc(scopes, func(id authority.ScopeID) bool {
+		knew := func(r report) bool { return g.HadLevel(device, id, authority.Read, r.Heads) }
+		return len(reports) > 0 && g.DeviceLevel(device, id) >= authority.Read && !slices.ContainsFunc(reports, knew) && visible.GivenDirectly(g, person, id)
+	})
+}
 
 // Report tells colleagues, in the background, what this device has of a prepared space. It does nothing in any other.
 func (s *Service) Report(space authority.SpaceID) {
@@ -52,10 +65,11 @@ func (s *Service) reportOn(in vault.Scope, status *replicate.SpaceStatus) note.R
 
 // write speaks only in the scopes where the device has introduced itself. To speak in one that was given to a group would show who is in that group.
 func (s *Service) write(status *replicate.SpaceStatus) error {
-	for _, id := range s.Catalog.ReadableScopes(status.Space) {
+	scopes, own := s.Catalog.ReadableScopes(status.Space), s.Self.Device
+	for _, id := range scopes {
 		in := vault.Scope{Space: status.Space, ID: id}
 		direct, _ := catalog.InGraph(s.Node, in.Space, func(g *authority.Graph) (bool, error) {
-			return visible.GivenDirectly(g, s.Self.Device.Person(), id), nil
+			return visible.GivenDirectly(g, own.Person(), id), nil
 		})
 		if !direct || s.Catalog.IsDiscreet(in) || len(s.Catalog.NameNote(in).Path) == 0 {
 			continue
@@ -65,9 +79,12 @@ func (s *Service) write(status *replicate.SpaceStatus) error {
 			return err
 		}
 		now := s.reportOn(in, status)
-		if slices.ContainsFunc(notes, func(n catalog.Authored[note.Ready]) bool {
-			return n.Author == s.Self.Device.ID() && standsFor(n.Note, now)
-		}) {
+		stands, _ := catalog.InGraph(s.Node, in.Space, func(g *authority.Graph) (bool, error) {
+			return slices.ContainsFunc(notes, func(r report) bool {
+				return r.Author == own.ID() && standsFor(r.Note, now) && g.KnewLease(r.Heads) && !unheardOf(g, own.ID(), own.Person(), scopes, []report{r})
+			}), nil
+		})
+		if stands {
 			continue
 		}
 		if err := s.Catalog.WriteNote(in, now); err != nil {
