@@ -21,8 +21,8 @@ var (
 	wordyAttributes = strings.Fields("descr title alt tooltip instr author displayName string string-value current-value label")
 	// asideElements are those that [extraction.readParagraphs] leaves out.
 	asideElements = strings.Fields("instrText delInstrText title desc creator")
-	// interruption matches what can stand inside a word or a phrase: a tracked change, a footnote or a comment.
-	interruption = lazyre.New(`<(\w+:)?(ins|del|moveFrom|changed-region|note|annotation|txbxContent)[\s>]`)
+	// interruption matches what can stand inside a word or a phrase: a tracked change, a footnote, a comment, a reading aid or the end of a drop cap.
+	interruption = lazyre.New(`<(\w+:)?(ins|del|moveFrom|changed-region|note|annotation|txbxContent|ruby|framePr)[\s>]`)
 )
 
 func (e *extraction) readWordyPart(part []byte) error {

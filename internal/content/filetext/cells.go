@@ -11,6 +11,8 @@ import (
 	"github.com/xuri/excelize/v2"
 )
 
+const minusSigns = "-−("
+
 var (
 	// shortDates are Excel's own formats that have a year. The order of the first and the last is the reader's, so ISO's stands in.
 	shortDates = map[int]string{14: "yy-mm-dd", 15: "d-mmm-yy", 17: "mmm-yy", 22: "yy-mm-dd hh:mm"}
@@ -20,6 +22,8 @@ var (
 	// formatLiteral matches what a format writes as it stands, and alteringCode a condition, a scale, or a section that shows nothing.
 	formatLiteral = lazyre.New(`"[^"]*"|[\\_*].`)
 	alteringCode  = lazyre.New(`\[[<>=]|[0#?],+([^0#?,]|$)|^;|;;|;$`)
+	// formatPiece matches each part of a format that is read as one.
+	formatPiece = lazyre.New(`"[^"]*"|\[[^\]]*]|[\\_*]?.`)
 	// cellPens matches the formatting that a [pen] has.
 	cellPens = lazyre.New(`<(\w+:)?(strike|vertAlign)\b`)
 )
@@ -68,15 +72,35 @@ func showStoredValues(book *excelize.File) {
 	}
 	altering := map[int]bool{}
 	for _, format := range book.Styles.NumFmts.NumFmt {
-		sections := strings.Split(format.FormatCode, ";")
-		losesSign := len(sections) > 1 && !strings.ContainsAny(sections[1], "-−(@")
-		altering[format.NumFmtID] = losesSign || alteringCode.MatchString(formatLiteral.ReplaceAllString(format.FormatCode, " "))
+		altering[format.NumFmtID] = losesSign(format.FormatCode) || alteringCode.MatchString(formatLiteral.ReplaceAllString(format.FormatCode, " "))
 	}
 	for i, style := range book.Styles.CellXfs.Xf {
 		if style.NumFmtID != nil && altering[*style.NumFmtID] {
 			book.Styles.CellXfs.Xf[i].NumFmtID = new(int)
 		}
 	}
+}
+
+// losesSign reports whether a format writes no more signs for a negative number than for a positive one.
+func losesSign(code string) bool {
+	signs := []int{0}
+	for _, piece := range formatPiece.FindAllString(code, -1) {
+		switch {
+		case piece == ";":
+			signs = append(signs, 0)
+		case piece == "@", !strings.ContainsAny(piece[:1], "[_*") && strings.ContainsAny(piece, minusSigns): // Those begin a colour, a currency or padding.
+			signs[len(signs)-1]++
+		}
+	}
+	return len(signs) > 1 && signs[1] <= signs[0]
+}
+
+// withSign gives the stored number in place of a negative one that is shown with no sign.
+func withSign(shown, value string) string {
+	if strings.HasPrefix(value, "-") && !strings.ContainsAny(shown, minusSigns) {
+		return inDigits(value)
+	}
+	return shown
 }
 
 // eachRow visits a sheet's rows, with their cells as they are shown, and the values that those do not show.

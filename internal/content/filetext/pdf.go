@@ -94,8 +94,11 @@ func (e *extraction) searchPage(file *pdf.File, page int, text string) error {
 	for _, address := range addresses {
 		e.asideAddress(address)
 	}
-	if pdf.MayBeMisspelt(text) {
+	joined, isSpacedOut := pdf.Rejoined(text)
+	if e.aside(joined); pdf.MayBeMisspelt(text) {
 		e.aside(pdf.Respelt(text))
+		return gapError(Encoding)
+	} else if isSpacedOut {
 		return gapError(Encoding)
 	}
 	return err

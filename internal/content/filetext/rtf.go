@@ -46,6 +46,8 @@ type rtf struct {
 	usualFont   int
 	interrupted bool
 	passedOver  bool
+	// inDropCap is set in a paragraph that has only the first letter of the next.
+	inDropCap bool
 	// asides are in UTF-16, and pictures in hexadecimal.
 	asides   []uint16
 	pictures [][]byte
@@ -70,8 +72,10 @@ type rtfGroup struct {
 	hidden, starred, aside bool
 	// isApart, as a note is too, and isPicture are set only in the group that begins one.
 	isApart, isPicture bool
-	pen                pen
-	font, standIns     int
+	// closing is written at the end of the group that sets it.
+	closing        string
+	pen            pen
+	font, standIns int
 	// kindPages has the code page of each of rtfFontKinds that has been given a font, and fontKind is the one in use.
 	kindPages [4]int
 	fontKind  int
@@ -86,9 +90,9 @@ func (e *extraction) readRTF(file []byte) error {
 		case '\r', '\n':
 		case '{':
 			r.write("")
-			r.outer, r.isApart, r.isPicture, r.skip = append(r.outer, r.rtfGroup), false, false, 0
+			r.outer, r.isApart, r.isPicture, r.closing, r.skip = append(r.outer, r.rtfGroup), false, false, "", 0
 		case '}':
-			if r.write(""); r.isApart {
+			if r.write(r.closing); r.isApart {
 				r.write(" ")
 			}
 			if last := len(r.outer) - 1; last >= 0 {
@@ -194,6 +198,12 @@ func (r *rtf) control(word string, number int) {
 	switch {
 	case r.skip > 0 && rtfSigns[word] != "":
 		r.skip--
+	case word == "dropcapli", word == "par" && r.inDropCap:
+		r.write("")
+		r.inDropCap = word == "dropcapli" && number > 0
+	case r.toShow && word == "annotation" && !r.withoutNotes:
+		r.write(" [comment: ")
+		r.closing = "]"
 	case r.toShow && (word == "cell" || word == "nestcell"):
 		r.write(cellBar)
 	case slices.Contains(rtfApart, word):

@@ -18,7 +18,7 @@ func (e *extraction) readText(file []byte) error {
 }
 
 // inlineTags can stand inside a word.
-var inlineTags = strings.Fields("a abbr b code em font i ins mark s small span strong sub sup u wbr")
+var inlineTags = strings.Fields("a abbr b bdi bdo big code em font i ins mark nobr rb ruby s small span strong sub sup tt u wbr")
 
 func isInline(tag string) bool { return slices.Contains(inlineTags, tag) }
 
@@ -113,8 +113,16 @@ func (e *extraction) readPage(file []byte) error {
 			}
 		}
 	}
+	if e.toSearch && readingAid.MatchString(text) {
+		var bare extraction
+		e.doubt("", bare.readPage([]byte(readingAid.ReplaceAllString(text, ""))))
+		e.aside(bare.words.String())
+	}
 	return cmp.Or(err, link.end(e), gap)
 }
+
+// readingAid matches one of a web page, whose end tag may be missing.
+var readingAid = lazyre.New(`(?i)<r[tp](\s[^>]*)?>[^<]*(</r[tp]>)?`)
 
 // pageLink is an open link, and where its words begin.
 type pageLink struct {

@@ -100,6 +100,14 @@ func (l *pageLayout) tag(token html.Token) error {
 			return err
 		}
 		return l.beginCell(t, min(number("colspan"), maxProseColumns), number("rowspan"))
+	case name == "blockquote" && isStart:
+		return cmp.Or(l.endLine(), l.text(pen{}, "[quotation]"), l.endLine())
+	case name == "blockquote":
+		return cmp.Or(l.endLine(), l.text(pen{}, "[end of quotation]"), l.endLine())
+	case name == "q" && isStart:
+		return l.text(pen{}, "“")
+	case name == "q":
+		return l.text(pen{}, "”")
 	case name == "img" && isStart:
 		if width, _ := value("width"); width == "0" || width == "1" { // It only tells its sender that the mail was opened.
 			return nil

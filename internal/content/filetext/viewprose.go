@@ -21,7 +21,11 @@ var (
 		note-citation creator creator-initials change-info binary-data`)
 	paragraphNames = strings.Fields("p h text v")
 	noteNames      = strings.Fields("note annotation txbxContent")
-	cellNames      = strings.Fields("tc table-cell covered-table-cell")
+	// commentNames are those of the comments that Word, PowerPoint and Excel keep in a part of their own.
+	commentNames = strings.Fields("comment cm threadedComment")
+	// readingAids stand over the letters that they help with.
+	readingAids = strings.Fields("rt ruby-text")
+	cellNames   = strings.Fields("tc table-cell covered-table-cell")
 )
 
 const cellBar = " | "
@@ -44,6 +48,8 @@ type proseElement struct {
 	inParagraph, inCell bool
 	// isLayout is set inside a list of properties or the like.
 	isLayout bool
+	// isDropCap is set for a paragraph that has only the first letter of the next.
+	isDropCap bool
 	// closing is written at its end.
 	closing string
 }
@@ -60,7 +66,7 @@ func (e *extraction) showProseWith(outer pen, part []byte) error {
 		in := p.open[len(p.open)-1]
 		switch t := token.(type) {
 		case xml.StartElement:
-			if isOfMark := in.name == "pPr" && t.Name.Local == "rPr"; isOfMark || slices.Contains(notProse, t.Name.Local) || e.withoutNotes && slices.Contains(noteNames, t.Name.Local) {
+			if isOfMark := in.name == "pPr" && t.Name.Local == "rPr"; isOfMark || slices.Contains(notProse, t.Name.Local) || e.withoutNotes && isInterruption(t.Name.Local) {
 				return decoder.Skip()
 			} else if t.Name.Local == "changed-region" {
 				return p.readChange(decoder, t)
@@ -79,6 +85,10 @@ func (e *extraction) showProseWith(outer pen, part []byte) error {
 	})
 }
 
+func isInterruption(name string) bool {
+	return slices.Contains(noteNames, name) || slices.Contains(readingAids, name)
+}
+
 func (p *prose) add(with pen, text string) error {
 	if text == "" {
 		return nil
@@ -93,7 +103,7 @@ func (p *prose) add(with pen, text string) error {
 
 func (p *prose) start(outer proseElement, t xml.StartElement) error {
 	name, signs := t.Name.Local, proseSigns[t.Name.Local]
-	p.open = append(p.open, proseElement{name, p.styles.apply(outer.pen, t, 0), outer.inParagraph, outer.inCell, outer.isLayout, signs[1]})
+	p.open = append(p.open, proseElement{name, p.styles.apply(outer.pen, t, 0), outer.inParagraph, outer.inCell, outer.isLayout, false, signs[1]})
 	in := &p.open[len(p.open)-1]
 	p.know(in, t)
 	bars := func(count string, less int) string {
@@ -108,6 +118,10 @@ func (p *prose) start(outer proseElement, t xml.StartElement) error {
 		in.inParagraph = true
 	case slices.Contains(noteNames, name):
 		in.inParagraph, in.inCell, in.pen = false, true, pen{change: in.pen.change, by: in.pen.by}
+	case slices.Contains(commentNames, name):
+		signs[0], in.inCell, in.closing = "["+strings.TrimSuffix("comment by "+whose(attribute(t, "author"), attribute(t, "date")), " by ")+": ", true, "]\n\n"
+	case name == "framePr" && outer.name == "pPr":
+		p.open[len(p.open)-3].isDropCap = slices.Contains([]string{"drop", "margin"}, attribute(t, "dropCap"))
 	case name == "tr", name == "table-row":
 		signs[0] = cellBar[1:]
 	case slices.Contains(cellNames, name):
@@ -137,7 +151,7 @@ func (p *prose) start(outer proseElement, t xml.StartElement) error {
 func (p *prose) end(in proseElement) error {
 	p.open = p.open[:len(p.open)-1]
 	switch isParagraph := slices.Contains(paragraphNames, in.name); {
-	case in.closing != "":
+	case in.closing != "", in.isDropCap:
 		p.due = ""
 	case isParagraph && in.inCell:
 		p.due = " ¶ "

@@ -129,5 +129,5 @@ func (v *viewing) openCell(decoder *xml.Decoder, start xml.StartElement) (text, 
 	if year, _, _ := strings.Cut(date, "-"); !strings.Contains(text, year) {
 		text = date
 	}
-	return withoutExponent(text, attribute(start, "value")), aside.spelt(), err
+	return withSign(withoutExponent(text, attribute(start, "value")), attribute(start, "value")), aside.spelt(), err
 }

@@ -22,6 +22,9 @@ var (
 	rightToLeft = lazyre.New(`[\p{Arabic}\p{Hebrew}][\p{Arabic}\p{Hebrew}\pM\x{640} ]*`)
 	// lamAlef mends the two letters that Arabic draws as one shape.
 	lamAlef = lazyre.New(`(\p{Arabic})([اأإآ])ل`)
+	// spacedOut matches four or more letters that each stand alone, and dropCap a capital that has a line to itself, with the word after it.
+	spacedOut = lazyre.New(`(^|[^\pL\pM\pN'’])(\pL\pM* +){3,}\pL\pM*($|[^\pL\pM])`)
+	dropCap   = lazyre.New(`(?m)^\pP?\p{Lu} *\n\pL.*`)
 	// cluster matches a letter with its signs.
 	cluster = lazyre.New(`\PM\pM*`)
 )
@@ -48,6 +51,22 @@ func Respelt(text string) string {
 		}
 	}
 	return strings.Join(others, "\n")
+}
+
+// Rejoined returns the lines in which a drop cap or wide spacing may have taken a word apart, with its letters together.
+// In a line that is spaced out, nothing tells where one word ends and the next begins.
+func Rejoined(text string) (joined string, isSpacedOut bool) {
+	var others []string
+	for _, start := range dropCap.FindAllString(text, -1) {
+		capital, rest, _ := strings.Cut(start, "\n")
+		others = append(others, strings.TrimSpace(capital)+rest)
+	}
+	for line := range strings.Lines(text) {
+		if spacedOut.MatchString(line) {
+			others, isSpacedOut = append(others, strings.Join(strings.Fields(line), "")), true
+		}
+	}
+	return strings.Join(others, "\n"), isSpacedOut
 }
 
 // joinedSyllables returns each word that some pieces in an Indian script may be.

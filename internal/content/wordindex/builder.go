@@ -14,6 +14,8 @@ import (
 type Builder struct {
 	places map[string]int32
 	words  []word
+	// letters counts the bytes of the words.
+	letters int
 	// ends has the position after each text, and noteEnds the place after its note.
 	ends, noteEnds []uint32
 	next           uint32
@@ -38,6 +40,7 @@ func (b *Builder) word(letters []byte) *word {
 		}
 		place, b.words = int32(len(b.words)), append(b.words, word{letters: string(letters)})
 		b.places[b.words[place].letters] = place
+		b.letters += len(letters)
 	}
 	return &b.words[place]
 }
@@ -47,11 +50,11 @@ func (b *Builder) Len() int { return len(b.ends) }
 
 // Fullness is 1 or more once no further text should be added.
 func (b *Builder) Fullness() float64 {
-	return fullness(b.Len(), int(b.next), len(b.words), len(b.notes))
+	return fullness(b.Len(), int(b.next), len(b.words), b.letters, len(b.notes))
 }
 
-func fullness(texts, positions, words, notes int) float64 {
-	return max(float64(texts)/fullTexts, float64(positions)/fullPositions, float64(words)/fullWords, float64(notes)/fullNotes)
+func fullness(texts, positions, words, letters, notes int) float64 {
+	return max(float64(texts)/fullTexts, float64(positions)/fullPositions, float64(words)/fullWords, float64(letters)/fullLetters, float64(notes)/fullNotes)
 }
 
 // Add takes in a text, and a note that is kept with it. It reports false if the end was left out, for having too many different words.

@@ -62,7 +62,8 @@ func (s *Segment) texts() int { return len(s.dir.Starts) - 1 }
 
 // Fullness is [Builder.Fullness].
 func (s *Segment) Fullness() float64 {
-	return fullness(s.texts(), int(s.dir.Starts[s.texts()]), int(s.dir.Words), int(s.dir.Notes[s.texts()]-s.dir.Notes[0]))
+	letters := int(s.dir.Blocks[len(s.dir.Firsts)] - s.dir.Blocks[0])
+	return fullness(s.texts(), int(s.dir.Starts[s.texts()]), int(s.dir.Words), letters, int(s.dir.Notes[s.texts()]-s.dir.Notes[0]))
 }
 
 // Note returns what a text was added with.

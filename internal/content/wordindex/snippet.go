@@ -79,7 +79,7 @@ func firstMatches(text string, terms []Term) (matches []place) {
 			if first < 0 || !t.endsWith(recent[last]) || !slices.Equal(recent[first:last], t.words[:len(t.words)-1]) {
 				continue
 			}
-			match := place{starts[first], at.end}
+			match := place{starts[first], min(at.end, boundary(text, at.start+snippetAfter))}
 			for len(matches) > 0 && matches[len(matches)-1].end >= match.start {
 				match.start, matches = min(match.start, matches[len(matches)-1].start), matches[:len(matches)-1]
 			}

@@ -95,7 +95,7 @@ func Words(text string) (all []Word) {
 func words(text string) iter.Seq2[[]byte, place] {
 	return func(yield func([]byte, place) bool) {
 		var (
-			word  = make([]byte, 0, 2*maxWord)
+			word  = make([]byte, 0, usualWord)
 			at    place
 			alone bool // whether word is one character of an unspaced script
 		)
@@ -110,7 +110,7 @@ func words(text string) iter.Seq2[[]byte, place] {
 				letter = mark || unicode.IsLetter(r) && r != 'ʼ' || unicode.In(r, unicode.Number, unicode.Radical)
 				single = letter && r >= 0xe00 && unicode.In(r, unspaced...)
 			}
-			if len(word) > 0 && (!letter || !mark && (single || alone) || len(word) >= maxWord) {
+			if len(word) > 0 && (!letter || !mark && (single || alone)) {
 				if !yield(word, at) {
 					return
 				}

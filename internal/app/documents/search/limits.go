@@ -14,7 +14,7 @@ const (
 	// maxUnstored bounds the memory for batches that the disk refuses. Documents that come after it are found by name only, and reported.
 	maxUnstored = 1 << 30
 	// edition changes with the stored format, and whenever a file would be read as other words. All is then read again.
-	edition = 6
+	edition = 7
 	// listingRows bounds the documents of a batch that has not been read.
 	listingRows = 1 << 14
 	// mergeWidth batches are merged at a time. Those below leastFullness count as of one size.
