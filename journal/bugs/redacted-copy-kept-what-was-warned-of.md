@@ -4,7 +4,7 @@
 
 **Cause.** Two judgements. `Look` judged each letter in grey and by size. `Print` only wiped pixels that text barely changed in any colour channel, and ignored mark-ups.
 
-**Fix.** Both now call `File.judge`. `Print` gives the pixels of hidden letters and drawings the colour of their ground, and blacks out marked redactions and mark-ups that cannot be drawn. A word that is mostly hidden goes whole. Paper wider than letter size is judged in more pixels, since its small print would otherwise count as hidden, and now be removed.
+**Fix.** Both now call `File.judge`. `Print` gives the pixels of hidden letters and drawings the colour of their ground, and blacks out marked redactions and mark-ups that cannot be drawn. A word that is mostly hidden, or in tiny type, goes whole: letter by letter, the tall ones of 2 pt type stayed. Paper wider than letter size is judged in more pixels, since its small print would otherwise count as hidden, and now be removed.
 
 **Not chosen.** A black box on each hidden word would cover a whole scan, whose recognised text is invisible. Taking out each word that has any hidden letter would empty a spreadsheet's clipped cells.
 

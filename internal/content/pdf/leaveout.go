@@ -79,18 +79,18 @@ func (j judgement) takeOff(letters []int) (boxes []image.Rectangle, _ error) {
 	return boxes, errors.Join(err, j.setDrawn(false, objects...))
 }
 
-// lostLetters returns the positions of the letters that do not show, and of every letter of a word that mostly does not.
-// So tiny type leaves no initials, and a cell that is cut short keeps its start.
+// lostLetters returns the positions of the letters that do not show, and of every letter of a word that mostly does not or is in tiny type.
+// So no tall letters are left to guess from, and a cell that is cut short keeps its start.
 func lostLetters(letters []letter) (positions []int) {
 	for first, word := range eachWord(letters) {
-		hidden := 0
+		hidden, isTiny := 0, false
 		for _, l := range word {
 			if !l.shows {
-				hidden++
+				hidden, isTiny = hidden+1, isTiny || !l.box.Empty() && isTooSmall(l.box)
 			}
 		}
 		for i, l := range word {
-			if !l.shows || 2*hidden > len(word) {
+			if !l.shows || isTiny || 2*hidden > len(word) {
 				positions = append(positions, first+i)
 			}
 		}

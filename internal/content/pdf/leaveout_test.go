@@ -33,14 +33,13 @@ const heading = "0 g BT /F 12 Tf 202 740 Td (Handed over by) Tj ET "
 func TestAPrintHasNoTraceOfWhatIsWarnedOf(t *testing.T) {
 	slow.Test(t)
 	const navy, over = "0 0 0.45 rg 198 695 92 18 re f ", "/F 4/Rect[198 695 295 713]"
-	sized := func(points string) string { return strings.Replace(name, "12", points, 1) }
 	for title, c := range map[string]struct{ under, secret, above, keys string }{
 		"a marked redaction":    {"", name, "", "/Annots[<</Subtype/Redact" + over + ">>]"},
 		"a polygon, turned":     {"", name, "", "/Rotate 90/CropBox[100 400 500 780]/Annots[<</Subtype/Polygon/IC[0 0 0]" + over + ">>]"},
 		"black on navy":         {navy, name, "", ""},
 		"on navy, with a link":  {navy, "/X Do ", "", "/Rotate 270/CropBox[100 400 500 780]/Annots[<</Subtype/Link/Rect[0 0 9 9]>>]"},
 		"outlines on navy":      {navy, "0 G 200 700 m " + strings.Repeat("280 710 l 200 700 l ", 15) + "S ", "", ""},
-		"tiny type":             {"", sized("2"), "", ""},
+		"tiny type":             {"", "0 g BT /F 2.2 Tf 202 700 Td (Ingrid Libby Halvorsen) Tj ET", "", ""},
 		"a scribble":            {"", name, "0 G 1.2 w " + hatching(3), ""},
 		"a box that is too low": {"", name, "198 695 92 12 re f", ""},
 		"a labelled box":        {"", name, box + label, ""},

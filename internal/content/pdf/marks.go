@@ -39,6 +39,8 @@ func changed(with, without *image.Gray, box image.Rectangle, by uint8) (bounds i
 	return bounds
 }
 
+func isTooSmall(letter image.Rectangle) bool { return max(letter.Dx(), letter.Dy()) < minLetter }
+
 // leavesMark reports whether a letter can be read, given the page with it and without it. It must be large enough,
 // change half of the rows and half of the columns of its box, and stand out from most of what else is there.
 func leavesMark(with, without *image.Gray, box image.Rectangle) bool {
@@ -53,7 +55,7 @@ func leavesMark(with, without *image.Gray, box image.Rectangle) bool {
 			}
 		}
 	}
-	if strongest == 0 || max(box.Dx(), box.Dy()) < minLetter || 2*len(rows) < box.Dy() || 2*len(columns) < box.Dx() {
+	if strongest == 0 || isTooSmall(box) || 2*len(rows) < box.Dy() || 2*len(columns) < box.Dx() {
 		return false
 	}
 	alike := 0
