@@ -9,9 +9,14 @@ import (
 	"github.com/klippa-app/go-pdfium/requests"
 )
 
-// shades draws a page in grey, on white paper.
+// shades draws a page in grey, on white paper. Wider paper gets more pixels, or its small print would count as hidden.
 func (f *File) shades(index int) (*image.Gray, error) {
-	drawn, err := f.render(index, pageWidth, pageHeight, requests.RenderImageFormatGrayscale)
+	paper, err := f.engine.GetPageSize(&requests.GetPageSize{Page: f.page(index)})
+	if err != nil {
+		return nil, err
+	}
+	width := min(max(int(paper.Width*pageWidth/letterWidth), pageWidth), pageHeight)
+	drawn, err := f.render(index, width, pageHeight, requests.RenderImageFormatGrayscale)
 	if err != nil {
 		return nil, err
 	}
@@ -34,6 +39,8 @@ func changed(with, without *image.Gray, box image.Rectangle, by uint8) (bounds i
 	return bounds
 }
 
+func isTooSmall(letter image.Rectangle) bool { return max(letter.Dx(), letter.Dy()) < minLetter }
+
 // leavesMark reports whether a letter can be read, given the page with it and without it. It must be large enough,
 // change half of the rows and half of the columns of its box, and stand out from most of what else is there.
 func leavesMark(with, without *image.Gray, box image.Rectangle) bool {
@@ -48,7 +55,7 @@ func leavesMark(with, without *image.Gray, box image.Rectangle) bool {
 			}
 		}
 	}
-	if strongest == 0 || max(box.Dx(), box.Dy()) < minLetter || 2*len(rows) < box.Dy() || 2*len(columns) < box.Dx() {
+	if strongest == 0 || isTooSmall(box) || 2*len(rows) < box.Dy() || 2*len(columns) < box.Dx() {
 		return false
 	}
 	alike := 0
