@@ -19,4 +19,5 @@ def watch():  # A name that shows for a moment is a leak too, and no failure of 
     if found := leaks(): verdict(found, "")
 until(lambda: watch() or new.has(doc, want), "the newcomer reads the story", 30); within(10, watch)
 need(b"Petrov" in ed.run("get", doc, "--version", late).stdout, "the editor can read his own version")
+new.json("ls", s)  # A listing that fails would look like one with no name in it.
 verdict(leaks(), "the newcomer cannot read the name")

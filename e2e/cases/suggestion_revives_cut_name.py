@@ -30,8 +30,8 @@ def no_longer_fits(doc, two, word, who, scope, label):
 asks, guests, members = prepare("story.md", "Petrov", "invoices"), prepare("lease.md", "Okafor", "leases"), prepare("tender.md", "Lindqvist", "bids")
 no_longer_fits(*guests, gus, share(guests[0]).split(":")[0], "a guest")
 
-doc, two, word = asks; said = writer.say("comment", "accept", doc, two); back = within(10, lambda: word in text(ed, doc))  # Refusing it would leak nothing either.
-need(back or not CONTROL, f"a harmless suggestion is accepted: {said}"); held = back and not CONTROL
+doc, two, word = asks; said = writer.say("comment", "accept", doc, two); back = within(30, lambda: word in text(ed, doc))
+need(back, f"the suggestion is accepted: {said}"); held = back and not CONTROL
 if held:
     if not any(q.get("holds") and q.get("words") == [word] for q in json.loads(ed.run("--json", "question", "list", doc).stdout or "[]") or []): verdict(faults + ["the name is back, and no question holds the story"], "")
     asked = ed.json("question", "list", doc); faults += [f"the questions are {asked}"] * (len(asked) != 1) + ["the writer is not asked"] * (not writer.json("question", "list", doc))
