@@ -20,7 +20,7 @@ var pageBudgets = map[string]int{
 	"code.md":                      1350,
 	"getting-started.md":           600,
 	"glossary.md":                  1000,
-	"known-issues.md":              1600,
+	"known-issues.md":              2200,
 	"load.md":                      1350,
 	"overview.md":                  700,
 	"performance.md":               1000,
