@@ -7,7 +7,7 @@
 **Cause.** A hold was tied to its document only by the file's name. The document's record still described the file that the editor had replaced, so the rename was not followed, and the hold had left the name by the time the deletion looked for it. A file that came back was known only by the same name and bytes.
 
 **Fix.** The document's record says that its file is held, and which file that is (`foldersync/heldfile.go`). Such a record follows the file, and its absence deletes nothing. Holds are found across folders, by the file's ID, its bytes or, just after it has left, its words. A file that comes back gets its leaving record back before it is judged.
-Random steps then showed that a save of an erased version lost its hold when it was dragged or renamed: the document got its name back at once, which dropped the hold before the file was read again. The name now stays free for the grace, and the file's ID is remembered.
+Random steps then showed that a save of an erased version lost its hold when it was dragged or renamed: the document got its name back at once, which dropped the hold before the file was read again. The name now stays free for the grace, and the file's ID is remembered. They also showed that a save which lacked a colleague's words was sent from another folder. There it now stays held while it lacks any word of its document (`TestASaveThatLacksAColleaguesWordsStaysHeldInAnotherFolder`).
 
 **Tests.** `TestAHeldSaveChangesNothingWhereverItGoes`, `TestAHeldSaveThatIsCorrectedAfterARenameOrADragIsItsDocuments` and `TestAHeldFileThatIsDraggedBackIsItsDocumentsAgain`, and `TestASaveOfAnErasedVersionStaysHeldWhereverItGoes`.
 

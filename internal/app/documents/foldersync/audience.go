@@ -122,7 +122,7 @@ func (f *folder) judge(batch []*upload) {
 			}
 		} else if u.asked != nil && u.err == nil {
 			why := heldError{reason: u.asked.Reason, quoting: u.asked.String(), undoes: true}
-			if u.asked.Resource == (item.ResourceID{}) && u.asked.Reason != revival.GoesBack {
+			if u.asked.Resource == (item.ResourceID{}) && u.asked.Reason != revival.GoesBack && u.asked.Reason != revival.Drops {
 				why.from = f.elsewhere() // With nothing to compare it with, whatever is made from it is held too.
 			}
 			u.err = why

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline/internal/app/merging/revival"
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
 )
@@ -131,6 +132,14 @@ func (f *folder) traceHoldsElsewhere(batch []*upload) {
 			}
 		}
 	}
+}
+
+// askOfHeldOriginal applies rule 3 to what a held save lacks. Only its own folder can tell a colleague's words from the user's, so any count.
+func (f *folder) askOfHeldOriginal(of original, file *revival.File) *revival.Question {
+	if of.Held != nil && !of.hasStranger() && f.revivalIn(of.scope).Lacks(f.ctx, file, of.Resource, of.Version) {
+		return &revival.Question{Reason: revival.Drops}
+	}
+	return nil
 }
 
 // takeBackDragged applies rule 4, and does the same for a file that comes back before another folder has dealt with it.

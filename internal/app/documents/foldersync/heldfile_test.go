@@ -158,3 +158,20 @@ func TestASaveOfAnErasedVersionStaysHeldWhereverItGoes(t *testing.T) {
 		})
 	}
 }
+
+func TestASaveThatLacksAColleaguesWordsStaysHeldInAnotherFolder(t *testing.T) {
+	_, ann, bob, second := withSecond(t, story(draft), false)
+	bob.save(story(draft + denial))
+	settle(story(draft+denial), ann, bob)
+	ann.replace("story.md", "Breaking.\n\n"+draft)
+	ann.awaitOnlyHeld("story.md")
+	ann.drag("story.md", second)
+	second.awaitOnlyHeld("story.md")
+	ann.awaitProblem(client.ProblemUnsent, "story.md")
+	ann.Stop()
+	second.replace("story.md", "Breaking now.\n\n"+draft)
+	ann.Start()
+	second.awaitOnlyHeld("story.md")
+	second.replace("story.md", "Breaking now.\n\n"+draft+denial)
+	ann.AwaitText("news/second:story.md", "Breaking now.\n\n"+draft+denial)
+}

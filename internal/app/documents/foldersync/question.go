@@ -69,6 +69,9 @@ func (f *folder) question(batch []*upload) {
 		if u.asked == nil && u.original.record != nil {
 			u.asked = f.askOfOriginal(u.original, file)
 		}
+		if u.asked == nil && u.original.record != nil {
+			u.asked = f.askOfHeldOriginal(u.original, file)
+		}
 		if u.asked == nil && f.isLikeErased(u, erasedAt[u.stamp.Size]) && !synced().has(u.sum) {
 			if u.asked = (&revival.Question{Reason: revival.MayBeErased}); u.was != nil {
 				u.asked.Resource = u.was.Resource

@@ -94,3 +94,9 @@ func (t text) asRead() text {
 	}
 	return t
 }
+
+// Lacks reports whether a version may have words that a file has not.
+func (s Scope) Lacks(ctx context.Context, file *File, resource item.ResourceID, version item.ID) bool {
+	_, drops := s.compare(ctx, file, resource, version)
+	return drops
+}
