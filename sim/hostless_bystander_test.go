@@ -86,3 +86,34 @@ func TestWithoutHostsARetirementFromBeforeTheSpaceArrivedHasItsTime(t *testing.T
 		t.Error("the early write does not count")
 	}
 }
+
+func TestWithoutHostsAnOwnerWhoLeavesMakesNoLateEditOfAnotherCount(t *testing.T) {
+	w, n := newBureau(t, 0)
+	fellow := w.addPeer("fellow", identity.NewRecovery(), false)
+	change := func(approvers []*peer, owners ...*peer) {
+		n.mustChange(n.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+			var charter authority.Charter
+			for _, p := range owners {
+				charter.Owners = append(charter.Owners, p.device.Person())
+			}
+			proposal, err := g.Propose(n.owner.device, charter)
+			w.must(err)
+			var approvals []authority.Approval
+			for _, p := range approvers {
+				approvals = append(approvals, proposal.Approve(p.recovery))
+			}
+			return g.Enact(n.owner.device, proposal, approvals, []identity.Card{fellow.device.Card()})
+		})
+	}
+	w.must(n.grant(n.owner, fellow, n.root, authority.Write))
+	change([]*peer{n.owner}, n.owner, fellow)
+	w.run(30 * time.Second)
+	w.net.split(fellow, n.ben)
+	w.run(20 * time.Second)
+	change([]*peer{n.owner, fellow}, n.cam)
+	w.run(10 * time.Second)
+	late := n.save(fellow, n.root, "late")
+	w.net.heal()
+	w.run(2 * time.Minute)
+	late.mustBeDisputed(n.ben, n.cam)
+}

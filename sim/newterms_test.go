@@ -2,45 +2,60 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"harborline/internal/authority"
-	"harborline/tools/slow"
 )
 
-// changeTerms now and then has someone give another new terms: a lower level, no right to invite, or a distant last day.
-func (r *schedule) changeTerms() {
-	w := r.w
-	by, to := pick(w, []*peer{r.owner, pick(w, r.people)}), pick(w, r.people[1:])
-	terms := authority.Terms{
-		Scope: pick(w, r.scopes[:3]), Level: pick(w, []authority.Level{authority.Read, authority.Write, authority.Admin}),
-		CanShare: w.rand.IntN(2) == 0, Until: pick(w, []authority.EndDate{0, 4_000_000_000, 4_100_000_000}), Replaces: true,
-	}
-	if w.rand.IntN(4) > 0 || !by.running() {
-		return
-	}
-	_, err := r.change(by, func(g *authority.Graph) ([]*authority.Record, error) {
-		grant, all, err := g.GrantCard(by.device, to.device.Card(), terms)
-		if err != nil {
-			return nil, err
-		}
-		cuts, err := g.Replace(by.device, grant, all[len(all)-1])
-		if err == nil && len(cuts) == 0 {
-			err = authority.ErrNotFound // They have no more than that.
-		}
-		return append(all, cuts...), err
+func TestWorkThatAnEarlierReleasesNewTermsSetAsideStaysInReview(t *testing.T) {
+	w, n := newBureau(t, 3)
+	saved := n.save(n.ada, n.root, "saved")
+	w.run(time.Minute)
+	w.net.split(n.ada)
+	old := n.owner.graphs[n.id].GrantsTo(authority.Audience{Person: n.ada.device.Person()})[0].ID
+	w.must(n.grant(n.owner, n.ada, n.root, authority.Admin))
+	_, err := n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		now, err := g.Revoke(n.owner.device, old, false)
+		w.must(err)
+		return one(authority.Draft{Kind: now.Kind(), Space: n.id, Seen: now.Seen(), DeviceRecord: now.DeviceRecord(), Target: old}.Sign(n.owner.device))
 	})
-	if err == nil {
-		w.logf("%s gives %s new terms: %v on %.6s", by, to, terms.Level, terms.Scope)
+	w.must(err)
+	n.awaitConfirmed()
+	n.write(n.ada, n.root, "first")
+	offline := n.write(n.ada, n.root, "first")
+	redacted := n.save(n.owner, n.root, "first")
+	w.net.heal()
+	n.converge(time.Minute)
+	if w.run(20 * time.Second); !redacted.currentOn(n.ben) || !offline.setAsideOn(n.ben) || !saved.currentOn(n.ben) {
+		t.Error("her offline edit counts over the owner's, or her saved work does not")
 	}
+	n.checkRestartChangesNothing()
 }
 
-func TestFaultSchedulesWithNewTerms(t *testing.T) {
-	slow.Test(t)
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		runSchedule(t, seed, "", func(t *testing.T) {
-			r := newSchedule(t, seed, 0, pace(seed%2))
-			r.alsoAct = r.changeTerms
-			r.play()
-		})
+// An admin who is cut off from Ada's new terms revokes her old grant. Only that cut sets her a deadline.
+func TestAWriteBetweenNewTermsAndARemovalThatCrossedThemStaysTheDocument(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.must(n.grant(n.owner, n.ben, n.root, authority.Admin))
+	n.converge(20 * time.Second)
+	old := n.owner.graphs[n.id].GrantsTo(authority.Audience{Person: n.ada.device.Person()})[0].ID
+	revoke := func(by *peer) {
+		_, err := n.change(by, func(g *authority.Graph) ([]*authority.Record, error) { return one(g.Revoke(by.device, old, false)) })
+		w.must(err)
 	}
+	w.net.split(n.hosts[0], n.ada, n.ben)
+	w.run(10 * time.Second)
+	w.must(n.grant(n.owner, n.ada, n.root, authority.Admin))
+	revoke(n.owner)
+	n.awaitConfirmed()
+	w.run(5 * time.Second)
+	early := n.edit()
+	w.run(20 * time.Second)
+	revoke(n.ben)
+	w.run(5 * time.Second)
+	w.net.heal()
+	w.run(30 * time.Second)
+	if n.converge(30 * time.Second); !early.currentOn(n.owner) {
+		t.Error("it is set aside")
+	}
+	n.checkRestartChangesNothing()
 }

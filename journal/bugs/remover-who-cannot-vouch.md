@@ -7,7 +7,7 @@ if a device that the space is kept off retired another, and if a recovered devic
 
 **Cause.** Only the remover's device could order a write against the removal, and only a writer may vouch. An owner's seat did not count as leaving by choice. A retirement had no time in a space that came later.
 
-**Fix.** Giving up a seat is leaving by choice. A writer asks a remover that cannot vouch when it made the removal, and vouches itself for what it surely had by then (`history/bystander.go`).
+**Fix.** Giving up a seat is leaving by choice, for that owner's own work. At first it covered a fellow owner whom the same change put out, whose late edit then counted. The model tester "tfix2" found that. A writer asks a remover that cannot vouch when it made the removal, and vouches itself for what it surely had by then (`history/bystander.go`).
 A device stores when it made a notice of retirement, for spaces that have yet to arrive. A kept-off device calls the members while it has a retirement to bring.
 
 It was proposed to count whatever a writer had before hearing of the removal. That was rejected: a thief could then edit through any colleague who had not heard, with no review.

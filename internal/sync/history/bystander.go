@@ -37,7 +37,7 @@ func (sc *Scope) inquire(sg *Signer) {
 	for _, id := range sc.lastingRevocations(sg) {
 		for _, device := range g.Makers(g.Record(id)) {
 			if q := (Inquiry{keyOf(g.Record(id)), device}); g.Membership(device) != authority.Stranger && g.DeviceLevel(device, sc.ID) < authority.Write &&
-				!slices.Contains(s.Moments.Inquiries, q) && !sc.isLeaving(id) {
+				!slices.Contains(s.Moments.Inquiries, q) && !sc.isLeaving(id, sg) {
 				s.Moments.Inquiries = append(s.Moments.Inquiries, q)
 				s.effects.WakeIn(0)
 			}

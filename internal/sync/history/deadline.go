@@ -55,7 +55,7 @@ func Deadlines() func(*Entry) []Deadline {
 		list, ok := known[sg]
 		if !ok {
 			for _, revocation := range sc.lastingRevocations(sg) {
-				list = append(list, sc.deadline(revocation))
+				list = append(list, sc.deadline(revocation, sg))
 			}
 			known[sg] = list
 		}
@@ -81,27 +81,32 @@ func (sc *Scope) InTime() func(*Entry) bool {
 }
 
 // deadline works out a revocation's. Without hosts no lease orders the store against it, so having had an item first is enough only if its signer left by choice.
-func (sc *Scope) deadline(revocation authority.RecordID) Deadline {
+func (sc *Scope) deadline(revocation authority.RecordID, of *Signer) Deadline {
 	s := sc.Space
 	came := s.Arrivals.AtRevocation[revocation]
 	d := Deadline{Revocation: revocation, Had: came.Had, own: s.ownRemoval(revocation), hostless: len(s.auth.Graph().HostingAt(revocation).Hosts) == 0}
 	if !d.hostless {
 		d.inTime = came.leased
-	} else if sc.isLeaving(revocation) {
+	} else if sc.isLeaving(revocation, of) {
 		d.inTime = came.Had
 	}
 	return d
 }
 
-// isLeaving reports whether a revocation ended its own signer's right to write or to comment.
-func (sc *Scope) isLeaving(revocation authority.RecordID) bool {
+// isLeaving reports whether a revocation ended its own signer's right to write or to comment. An owner who leaves speaks only for their own work:
+// a change of owners can also put out others, who did not choose that.
+func (sc *Scope) isLeaving(revocation authority.RecordID, of *Signer) bool {
 	g := sc.Space.auth.Graph()
 	signer := g.Record(revocation).Signer()
 	person, known := g.PersonOf(signer)
-	if !known {
+	author, _ := g.PersonOf(of.Device) // An item's author is always known.
+	if !known || author != person && g.Record(revocation).Kind() == authority.KindSuccession {
 		return false
 	}
-	rights := g.Seats(person)
+	var rights [][]authority.RecordID
+	if author == person {
+		rights = g.Seats(person)
+	}
 	for _, grant := range g.GrantsTo(authority.Audience{Person: person}) {
 		rights = append(rights, []authority.RecordID{grant.ID})
 	}
