@@ -7,7 +7,8 @@
 **Cause.** The two checks that stand in for an erased version, the lengths of the cut sentences and the count of erasures, looked only at the new document.
 
 **Fix.** Both are also put to each place that the document has moved from, where this device had its file (`foldersync/aftermove.go`). A drag carries the count along, since it is no save.
+Random steps then showed that the former place was known only by the end of a move. An offline drag has no end yet, and one to more readers never gets one. So a dragged file's record names the documents that it has been.
 
-**Test.** `TestAStaleSaveBringsBackNothingThatWasErasedBeforeAMove`.
+**Tests.** `TestAStaleSaveBringsBackNothingThatWasErasedBeforeAMove` and `TestAStaleSaveUndoesNoCutFromBeforeADragThatHasNoEnd`.
 
-**Cost.** One more field in the index. After a colleague moves a story that has had an erasure, the first save that adds words is asked about, even if the user had answered for that erasure before.
+**Cost.** Two more fields in the index. After a colleague moves a story that has had an erasure, the first save that adds words is asked about, even if the user had answered for that erasure before.

@@ -12,8 +12,8 @@ import (
 
 // A move leaves a document's history behind, but not the stale copies of its file.
 
-// movedFrom has the last versions of documents that have left a synced folder's scope, by the document that each became.
-type movedFrom map[item.ResourceID][]vault.Entry
+// movedFrom has the documents that have left a synced folder's scope, by the document that each became.
+type movedFrom map[item.ResourceID][]vault.Doc
 
 func (f *folder) findOriginals() movedFrom {
 	ends := movedFrom{}
@@ -21,7 +21,7 @@ func (f *folder) findOriginals() movedFrom {
 		deleted, _ := other.vault().ListDeleted(other.scope) // What cannot be read cannot be compared.
 		for _, end := range deleted {
 			if end.Action == document.MovedAway {
-				ends[end.Successor] = append(ends[end.Successor], end)
+				ends[end.Successor] = append(ends[end.Successor], vault.Doc{Scope: end.Scope, Resource: end.Resource})
 			}
 		}
 	}
@@ -31,33 +31,39 @@ func (f *folder) findOriginals() movedFrom {
 // formerPlace is a document that another was before a move.
 type formerPlace struct {
 	vault.Doc
-	// end is zero if all of it has been erased.
-	end vault.Entry
+	// last is its end or, while the move is under way, its current version. It is zero if that is erased or out of reach.
+	last vault.Entry
 }
 
-// formerPlaces returns those of a document that are in synced folders, and its first version.
-func (f *folder) formerPlaces(resource item.ResourceID) (places []formerPlace, began item.ID) {
-	history := f.node().Reader.History(f.scope.Space, resource)
+// formerPlaces returns those of a file's document, and its first version.
+func (f *folder) formerPlaces(r *record) (places []formerPlace, began item.ID) {
+	history := f.node().Reader.History(f.scope.Space, r.Resource)
 	if len(history) == 0 {
 		return nil, began
 	}
-	first, err := f.vault().Stat(f.scope, resource, history[0].ID)
-	if err != nil || first.Action != document.MovedHere && !history[0].AfterGap {
+	first, err := f.vault().Stat(f.scope, r.Resource, history[0].ID)
+	if err != nil || first.Action != document.MovedHere && !history[0].AfterGap && r.DraggedFrom == nil {
 		return nil, began
 	}
-	done := set[item.ResourceID]{}
-	for todo := []item.ResourceID{resource}; len(todo) > 0; todo = todo[1:] {
-		for _, end := range f.originals()[todo[0]] {
-			if !done.has(end.Resource) { // Writers can make the moves go round.
-				done.add(end.Resource)
-				places, todo = append(places, formerPlace{vault.Doc{Scope: end.Scope, Resource: end.Resource}, end}), append(todo, end.Resource)
+	todo := f.moves().Open.Behind(vault.Doc{Scope: f.scope, Resource: r.Resource})
+	if r.DraggedFrom != nil {
+		todo = append(todo, *r.DraggedFrom...)
+	}
+	if origin, err := f.vault().Origin(first); err == nil { // A failure stops the pass from writing.
+		for _, other := range f.neighbours() {
+			if doc := (vault.Doc{Scope: other.scope, Resource: origin}); origin != (item.ResourceID{}) && other.index.lookup(earlier, origin) != nil {
+				todo = append(todo, doc)
 			}
 		}
 	}
-	origin, err := f.vault().Origin(first) // A failure stops the pass from writing.
-	for _, other := range f.neighbours() {
-		if err == nil && origin != (item.ResourceID{}) && !done.has(origin) && other.node().Eraser.WasErased(other.scope.Space, other.scope.ID, origin) {
-			places = append(places, formerPlace{Doc: vault.Doc{Scope: other.scope, Resource: origin}})
+	done := set[item.ResourceID]{r.Resource: {}} // Writers can make the moves go round.
+	for todo = append(todo, f.originals()[r.Resource]...); len(todo) > 0; todo = todo[1:] {
+		if place := (formerPlace{Doc: todo[0]}); !done.has(place.Resource) {
+			if last, err := f.Holder(place.Scope.Space).Vault.Stat(place.Scope, place.Resource, item.ID{}); err == nil {
+				place.last = last
+			}
+			done.add(place.Resource)
+			places, todo = append(places, place), append(todo, f.originals()[place.Resource]...)
 		}
 	}
 	return places, history[0].ID
@@ -75,11 +81,11 @@ func (f *folder) erasuresAt(places []formerPlace) (n int) {
 
 // askOfMoves puts the questions about an edit's own past to the past that its document had in other folders.
 func (f *folder) askOfMoves(u *upload, file *revival.File, edit revival.Edit) *revival.Question {
-	places, began := f.formerPlaces(edit.Resource)
+	places, began := f.formerPlaces(u.was)
 	edit.Cut = cmp.Or(edit.Cut, began)
 	for _, place := range places {
-		if place.end.Deleted {
-			if q := f.revival().AskMoved(f.ctx, file, edit, f.revivalIn(place.Scope), place.end); q != nil {
+		if place.last.Version != (item.ID{}) {
+			if q := f.revival().AskMoved(f.ctx, file, edit, f.revivalIn(place.Scope), place.last); q != nil {
 				return q
 			}
 		}
@@ -93,12 +99,24 @@ func (f *folder) askOfMoves(u *upload, file *revival.File, edit revival.Edit) *r
 	return nil
 }
 
-// inheritFromBeforeMove sets the FormerErasures of an upload's new record. A drag is no save.
+// inheritFromBeforeMove gives an upload's new record what it needs of former places. A drag is no save.
 func (f *folder) inheritFromBeforeMove(r *record, u *upload) {
-	if u.was == nil && u.original.record != nil {
-		r.FormerErasures = u.original.FormerErasures + u.original.Erasures
-	} else if u.was != nil && u.wrote != nil && u.was.Sum != u.sum {
-		places, _ := f.formerPlaces(r.Resource)
-		r.FormerErasures = max(r.FormerErasures, f.erasuresAt(places))
+	var from []vault.Doc
+	switch hold := f.index.records[held][u.key]; {
+	case u.was != nil:
+		if u.wrote != nil && u.was.Sum != u.sum {
+			places, _ := f.formerPlaces(r)
+			r.FormerErasures = max(r.FormerErasures, f.erasuresAt(places))
+		}
+	case u.original.record != nil:
+		r.FormerErasures, from = u.original.FormerErasures+u.original.Erasures, []vault.Doc{{Scope: u.original.scope, Resource: u.original.Resource}}
+		if u.original.DraggedFrom != nil {
+			from = append(from, *u.original.DraggedFrom...)
+		}
+	case hold != nil && hold.hasNewReaders() && hold.Hold.Of != item.ResourceID{}:
+		from = []vault.Doc{{Scope: hold.From, Resource: hold.Hold.Of}}
+	}
+	if len(from) > 0 && f.Holder(from[0].Scope.Space).Device == f.device() { // Nothing may tie an alias to its person.
+		r.DraggedFrom = new(from[:min(len(from), maxDrags)])
 	}
 }

@@ -134,3 +134,39 @@ func TestRenamingADirectoryUndoesNoRenameOfItsFiles(t *testing.T) {
 	ann.within(0, func() { ann.Start().AwaitText("news:port/clerk.md", storyText) })
 	settle(files{"harbour/clerk.md": storyText, "harbour/ferry.md": tipText}, ann)
 }
+
+func TestAStaleSaveUndoesNoCutFromBeforeADragThatHasNoEnd(t *testing.T) {
+	for name, erased := range map[string]bool{"cut": false, "erased": true} {
+		t.Run("offline/"+name, func(t *testing.T) {
+			n, ann, bob, second := withSecond(t, story(withName), false)
+			named := ann.stat("story.md").Version
+			bob.save(story(withoutName))
+			if settle(story(withoutName), ann, bob); erased {
+				ann.erase("story.md", named)
+				ann.awaitVersions("story.md", 1)
+			}
+			n.host.Stop()
+			ann.drag("story.md", second)
+			second.awaitUnsaved(1)
+			ann.restart()
+			second.save(story(withName + oneMoreLine))
+			second.awaitHolds(holds{"story.md": client.HoldUndoing})
+		})
+	}
+	t.Run("to more readers", func(t *testing.T) {
+		_, ann, _, narrow := withSecond(t, files{}, false)
+		for _, text := range []string{withName, withoutName} {
+			ann.Write("news/second:story.md", text, client.Saved)
+			settle(story(text), narrow)
+		}
+		narrow.drag("story.md", ann)
+		ann.awaitHolds(holds{"story.md": client.HoldReaders})
+		ann.allow("story.md")
+		ann.AwaitText("news:story.md", withoutName)
+		narrow.awaitState(client.FolderInSync)
+		ann.save(story(withName + oneMoreLine))
+		ann.awaitHolds(holds{"story.md": client.HoldUndoing})
+		ann.save(story(withoutName + oneMoreLine))
+		ann.AwaitText("news:story.md", withoutName+oneMoreLine)
+	})
+}

@@ -89,8 +89,6 @@ type arrival struct {
 	New bool `cbor:"2,keyasint,omitzero"`
 	// At is in Unix seconds.
 	At int64 `cbor:"3,keyasint"`
-	// Despite is set if the user was told that the file may bring something back, and allowed it.
-	Despite bool `cbor:"4,keyasint,omitzero"`
 }
 
 func (a arrival) isRecent() bool { return time.Since(time.Unix(a.At, 0)) <= maxHandover }
@@ -98,7 +96,7 @@ func (a arrival) isRecent() bool { return time.Since(time.Unix(a.At, 0)) <= maxH
 // noteArrival stores that an upload goes into a document, if it came from another folder.
 func (f *folder) noteArrival(u *upload, into item.ResourceID) {
 	if from := u.original; from.record != nil {
-		f.index.put(record{Kind: arrived, Resource: from.Resource, Arrival: &arrival{into, u.was == nil, time.Now().Unix(), u.despite}})
+		f.index.put(record{Kind: arrived, Resource: from.Resource, Arrival: &arrival{into, u.was == nil, time.Now().Unix()}})
 	}
 }
 

@@ -51,7 +51,7 @@ func (f *folder) intendToSend(batch []*upload) error {
 		if u.err != nil || u.isVersion() {
 			continue
 		}
-		if u.despite = f.mayBringBack(u); !f.allowed.has(u.key) {
+		if !f.allowed.has(u.key) {
 			u.undid = f.undoneBy(u)
 		}
 		if u.was != nil {
@@ -61,13 +61,13 @@ func (f *folder) intendToSend(batch []*upload) error {
 			f.index.put(r)
 			f.noteArrival(u, r.Resource)
 		} else {
-			if rand.Read(u.seed[:]); u.replaces != nil && !u.despite {
+			if rand.Read(u.seed[:]); u.replaces != nil && !f.mayBringBack(u) {
 				u.seed = item.ReplacementNonce(u.replaces.Resource)
 			}
 			resource := item.AnchorOf(f.scope.Space, f.scope.ID).Resource(u.seed)
 			f.index.put(record{Kind: adding, Name: u.name, Resource: resource, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Undid: u.undid})
 			f.noteArrival(u, resource)
-			if len(u.gone.all) > 0 && u.original.record == nil && !u.despite {
+			if len(u.gone.all) > 0 && u.original.record == nil && !f.mayBringBack(u) {
 				if span == nil { // All of a batch have the same.
 					span = f.noteVanished(u.gone.all)
 				}

@@ -65,7 +65,7 @@ func (f *folder) endLeaving() error {
 		doc := f.catalog.docs[r.Resource]
 		if _, unknown := f.unread[r.Resource]; unknown {
 			continue
-		} else if doc == nil && !f.crossedItsEnd(r, others) || f.level < authority.Write || f.index.byResource[r.Resource] != nil {
+		} else if doc == nil && !f.wasEndedByAnother(r.Resource) || f.level < authority.Write || f.index.byResource[r.Resource] != nil {
 			over = append(over, r)
 		} else if m, found := f.moveOf(r.Resource, r.Version, others); found {
 			if begun, over = append(begun, m), append(over, r); f.OnMove(m.From, m.To) {
@@ -106,18 +106,11 @@ func (f *folder) endLeaving() error {
 	return nil
 }
 
-// crossedItsEnd reports whether another device has moved, deleted or erased a document, and its file may have been dragged without
-// knowing of that. The drag is then a move all the same, so that it meets that end as any other move would.
-func (f *folder) crossedItsEnd(r *record, others []*folder) bool {
-	now, err := f.vault().Stat(f.scope, r.Resource, item.ID{})
-	if err == nil && now.Deleted && now.Author != f.device() && now.Action == document.MovedAway {
-		return true
-	}
-	ended := err == nil && now.Deleted && now.Author != f.device() || f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, r.Resource)
-	return ended && !slices.ContainsFunc(others, func(other *folder) bool {
-		a := other.index.arrivalOf(r.Resource)
-		return a != nil && a.Despite
-	})
+// wasEndedByAnother reports whether a document has been erased, or another device has moved or deleted it. A drag of its file that had
+// not seen that is a move all the same, so that it meets that end as any other move would. A file that the user has allowed notes no arrival.
+func (f *folder) wasEndedByAnother(resource item.ResourceID) bool {
+	now, err := f.vault().Stat(f.scope, resource, item.ID{})
+	return err == nil && now.Deleted && now.Author != f.device() || f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, resource)
 }
 
 // isIncoming reports whether another folder may be about to send the file of a leaving record.

@@ -42,6 +42,8 @@ const (
 	headSize = 64 << 10
 	// A file without words is compared by some probes of probeSize bytes, from the first maxProbed of a version. Each has minProbeVariety different ones.
 	probes, probeSize, maxProbed, minProbeVariety = 16, 128, 32 << 20, 8
+	// maxDrags is how many of the documents that a dragged file has been are kept.
+	maxDrags = 8
 	// maxLengths is how many of a file's earlier lengths are kept.
 	maxLengths = 64
 	// maxOutlines is how many are kept of one document. Each unlike text takes one to three.

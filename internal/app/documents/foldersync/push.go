@@ -46,8 +46,6 @@ type upload struct {
 	renamed bool
 	// excerptOf is what its record is to say, if it has new content.
 	excerptOf item.ID
-	// despite is what [folder.mayBringBack] said when it was about to be sent.
-	despite bool
 	// cameBack is set if it has just come back from another folder.
 	cameBack bool
 	// madeFrom is set if its record's version has been thinned away, to the nearest ancestor that is left.

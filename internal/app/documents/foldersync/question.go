@@ -222,7 +222,8 @@ func (l *latest) list() []item.ResourceID {
 // inherit gives a file's new record what the question needs of its old one, which may be nil. With saved, the user has written the file.
 func (f *folder) inherit(r, was *record, saved bool) {
 	if was != nil {
-		r.Unread, r.Dropped, r.FormerErasures = cmp.Or(r.Unread, was.Unread), cmp.Or(r.Dropped, was.Dropped), was.FormerErasures
+		r.Unread, r.Dropped = cmp.Or(r.Unread, was.Unread), cmp.Or(r.Dropped, was.Dropped)
+		r.FormerErasures, r.DraggedFrom = was.FormerErasures, was.DraggedFrom
 	}
 	switch {
 	case saved:

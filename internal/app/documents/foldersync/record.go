@@ -73,6 +73,8 @@ type record struct {
 	Succession *succession `cbor:"36,keyasint,omitzero"`
 	// FormerErasures is like Erasures, for the places that its document has moved from.
 	FormerErasures int `cbor:"38,keyasint,omitzero"`
+	// DraggedFrom are the documents of other folders whose file this was, the latest first.
+	DraggedFrom *[]vault.Doc `cbor:"40,keyasint,omitzero"`
 	// ExcerptOf is a version of a shared document, if another file with little of that has taken its place.
 	ExcerptOf item.ID `cbor:"39,keyasint,omitzero"`
 	// Held is set if the file was held when it was last read.
