@@ -8,6 +8,7 @@
 
 **Fix.** Both are also put to each place that the document has moved from, where this device had its file (`foldersync/aftermove.go`). A drag carries the count along, since it is no save.
 Random steps then showed that the former place was known only by the end of a move. An offline drag has no end yet, and one to more readers never gets one. So a dragged file's record names the documents that it has been.
+A paused run of the test also found a needless hold: if the second folder read a dragged file late, its current text was taken for an erased one of that length.
 
 **Tests.** `TestAStaleSaveBringsBackNothingThatWasErasedBeforeAMove` and `TestAStaleSaveUndoesNoCutFromBeforeADragThatHasNoEnd`.
 

@@ -1,12 +1,14 @@
 package foldersync_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/documents/foldersync"
 	"harborline/tools/testnet"
 )
 
@@ -54,7 +56,18 @@ func TestAStaleSaveBringsBackNothingThatWasErasedBeforeAMove(t *testing.T) {
 		move  func(ann, second *desk)
 		stale string
 	}{
-		"dragged":              {func(ann, second *desk) { ann.drag("story.md", second) }, withName + oneMoreLine},
+		"dragged": {func(ann, second *desk) { ann.drag("story.md", second) }, withName + oneMoreLine},
+		"dragged, and read late": {func(ann, second *desk) {
+			second.onIO(func(op foldersync.Op, name string) error {
+				if op == foldersync.OpRead && name == "story.md" {
+					return errors.New("the drive is slow")
+				}
+				return nil
+			})
+			ann.drag("story.md", second)
+			ann.awaitProblem(client.ProblemUnsent, "story.md")
+			second.onIO(nil)
+		}, withName + oneMoreLine},
 		"moved":                {move, withName + oneMoreLine},
 		"moved, and rewritten": {move, strings.Replace(withName, "The source is", "We were told so by", 1)},
 	} {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/merging/revival"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -140,6 +141,10 @@ func (f *folder) hasErasure(doc vault.Doc) bool {
 // file that an erasure has just taken from under an editor. An edit is compared only with its own document, since one that grows has many lengths.
 func (f *folder) isLikeErased(u *upload, asLong []vault.Doc) bool {
 	like := slices.ContainsFunc(asLong, func(doc vault.Doc) bool {
+		if of := u.original; of.record != nil && of.Resource == doc.Resource &&
+			f.revivalIn(of.scope).Equals(&revival.File{Size: u.stamp.Size, Is: f.hashesTo(u.sum)}, of.Resource, item.ID{}) {
+			return false // It is that document's current text, whose length was noted when it left its folder.
+		}
 		return (u.was == nil || u.was.Resource == doc.Resource) &&
 			(doc.Scope != f.scope || f.findVersion(doc.Resource, item.ID{}, u.snapshot, maxOldVersions) == item.ID{})
 	})
