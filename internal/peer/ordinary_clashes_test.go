@@ -33,15 +33,14 @@ func TestAClashHoldsNoStoryThatOnlySharesAPhraseWithIt(t *testing.T) {
 		base := c.begin(story)
 		c.fork(c.ana, base, "The board met behind closed doors on Tuesday, where it awarded the contract.\n")
 		c.fork(c.ana, base, edited(story, "Tuesday", "Wednesday"))
-		if q := c.awaitQuestion(c.ana, "news:story.md"); !slices.Equal(q.Words, []string{"private"}) {
+		if q := c.awaitQuestion(c.ana, "news:story.md"); q.Holds {
 			t.Errorf("the question is %+v", q)
 		}
 		granted := must(c.ana.Grant(t.Context(), client.GrantRequest{Who: dan.Self.Card, Scope: "news", Level: client.Read, NoHistory: true}))(t)
 		must(dan.Join(t.Context(), granted.Link))(t)
 		c.ana.Write("news:church.md", other, client.Saved)
 		dan.AwaitText("news:church.md", other)
-		c.ana.Write("news:notes.md", "Check this: the board met in private on some day.\n", client.Saved)
-		c.wantClosedTo(dan, "news:notes.md")
+		dan.AwaitText("news:story.md", "The board met behind closed doors on Wednesday, where it awarded the contract.\n")
 	})
 }
 

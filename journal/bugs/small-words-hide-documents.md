@@ -7,15 +7,15 @@
 **Causes.** There were four.
 
 1. The words that a clash spared went round the filter for articles and mended spellings. The filter also lacked many of the words that the manual promises.
-2. Three words in a row made a passage count as pasted.
+2. The correction of the day won, and so undid the whole rewording, whose words were then asked about.
 3. A reader's device took a document that was withheld for a while for one that was gone.
 4. Only the editor asked for questions.
 
-**Fix.** `isGrammar` now decides on every path, inside the merge. A word in small letters needs four words in a row, where the end of a sentence counts as one, so "came from kim." still holds a paste. `Vault.HeldBack` counts the documents that are withheld for no final reason, and `ls`, `get`, `status` and the web app say so. The web app's inbox and lists show a writer each held story.
+**Fix.** `isGrammar` now decides on every path, inside the merge. A corrected name and a rewording of other words are both made, and marked, so no word comes back. `Vault.HeldBack` counts the documents that are withheld for no final reason, and `ls`, `get`, `status` and the web app say so. The web app's inbox and lists show a writer each held story.
 
-The filter alone did not pass the case: "private" does tell something, and nothing tells it from a handle such as "kim".
+The filter alone did not pass the case: "private" does tell something, and nothing tells it from a handle such as "kim". The first fix wanted four words in a row before a word in small letters held another document. A checker, which was a model, showed that "We heard from kim on the phone" then got through, against a promise, and that was undone. So a clash that does keep "private" still holds a story with "met in private".
 `get` keeps the code `not_found`, which the API defines as absent or hidden, and the space stays "in sync". Otherwise one open question would fail every script that probes a path or waits for a space.
 
-**Tests.** `TestAClashSparesNoWordThatTellsNothing`, `TestAPlainWordIsPastedOnlyWithMoreOfItsSentence`, `TestAClashHoldsNoStoryThatOnlySharesAPhraseWithIt`, `TestAReaderIsToldOfTheDocumentsThatWaitForReview` and the browser's `TestAHeldStoryShowsInListsAndInItsWritersInbox`.
+**Tests.** `TestAClashSparesNoWordThatTellsNothing`, `TestOnlyAWordThatTellsSomethingIsPasted`, `TestAClashHoldsNoStoryThatOnlySharesAPhraseWithIt`, `TestAReaderIsToldOfTheDocumentsThatWaitForReview` and the browser's `TestAHeldStoryShowsInListsAndInItsWritersInbox`.
 
-**Cost.** A handle in small letters that is typed into another document, with only two of its old neighbours and in the middle of a sentence, no longer holds that document. A save in a scope with an asked story hashes twice as many runs. `ls` makes one more request. The web app asks for questions after changes, for at most 2% of the time.
+**Cost.** `ls` makes one more request. The web app asks for questions after changes, for at most 2% of the time.

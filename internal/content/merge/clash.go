@@ -190,7 +190,8 @@ func (m *merger) decide(group []*alteration) {
 	isName := func(token int) bool { return !m.Verbatim && m.exposure(token, loser) != NoName }
 	// Either wording would undo a deletion.
 	bothUndo := !m.Firm && !m.Verbatim && len(undone[0]) > 0 && len(undone[1]) > 0 && m.isCutBesideEdit(group)
-	if bothUndo || !m.Firm && slices.ContainsFunc(undone[winner], isName) && m.canMix(group) {
+	meetsName := slices.ContainsFunc(undone[winner], isName) || !m.Verbatim && len(undone[winner]) > 0 && slices.ContainsFunc(group, m.correctsName)
+	if bothUndo || !m.Firm && meetsName && m.canMix(group) {
 		m.lost = [2]bool{true, true}
 		for _, a := range group {
 			a.clashed, a.marked = true, !bothUndo

@@ -1,10 +1,8 @@
 package merge
 
 import (
-	"hash/maphash"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // Runs are words in a row, three at a time. One that begins or ends a text is filled up with an empty word.
@@ -40,39 +38,16 @@ func (r Runs) Shared(other Runs) (n int) {
 	return n
 }
 
-// setting is a run, or four words in a row of which each end of a sentence counts as one.
-type setting [4]string
+// Settings are the runs in which some texts have certain words. Each says which of its three words those are.
+type Settings map[mark][3]bool
 
-// eachSetting visits both kinds. The last word of a run is empty.
-func eachSetting(text string, visit func(m mark, s setting, long bool)) {
-	eachRun(text, func(m mark, run [3]string) { visit(m, setting{run[0], run[1], run[2]}, false) })
-	var s, lower setting
-	for _, token := range append(words(text), ".") {
-		if !isWord(token) {
-			if s[3] == "" || !isStop(firstRune(token)) {
-				continue
-			}
-			token = ""
-		}
-		s, lower = setting{s[1], s[2], s[3], token}, setting{lower[1], lower[2], lower[3], strings.ToLower(token)}
-		visit(mark(maphash.Comparable(markSeed, lower)), s, true)
-	}
-}
-
-// Settings are those in which some texts have certain words. Each says which of its words those are.
-type Settings map[mark][4]bool
-
-// SettingsOf reads some texts. Unrelated stories share many a run, such as "met in private". So a word in small letters needs the longer setting.
+// SettingsOf reads some texts. It passes over the small words that earlier releases asked about.
 func SettingsOf(of []string, texts ...string) Settings {
+	of = slices.DeleteFunc(slices.Clone(of), func(text string) bool { return text == strings.ToLower(text) && word{text: text}.isGrammar() })
 	settings, wanted := Settings{}, VocabularyOf(strings.Join(of, " "))
 	for _, text := range texts {
-		eachSetting(text, func(m mark, s setting, long bool) {
-			which := settings[m]
-			for i, token := range s {
-				plain := !strings.ContainsFunc(token, func(r rune) bool { return !unicode.IsLower(r) })
-				which[i] = which[i] || wanted.Has(token) && long == plain && (!plain || !word{text: token}.isGrammar())
-			}
-			if which != [4]bool{} {
+		eachRun(text, func(m mark, run [3]string) {
+			if which := [3]bool{wanted.Has(run[0]), wanted.Has(run[1]), wanted.Has(run[2])}; which != [3]bool{} {
 				settings[m] = which
 			}
 		})
@@ -80,21 +55,18 @@ func SettingsOf(of []string, texts ...string) Settings {
 	return settings
 }
 
-// Gain is the settings that a text has, and that those which it was made from lack.
+// Gain is the runs that a text has, and that those which it was made from lack.
 type Gain struct {
-	settings map[mark]setting
-	had      Vocabulary
+	runs map[mark][3]string
+	had  Vocabulary
 }
 
 // GainOf compares them.
 func GainOf(text string, before ...string) Gain {
-	g, old := Gain{map[mark]setting{}, VocabularyOf(strings.Join(before, " "))}, map[mark]bool{}
-	for _, text := range before {
-		eachSetting(text, func(m mark, _ setting, _ bool) { old[m] = true })
-	}
-	eachSetting(text, func(m mark, s setting, _ bool) {
+	g, old := Gain{map[mark][3]string{}, VocabularyOf(strings.Join(before, " "))}, RunsOf(before...)
+	eachRun(text, func(m mark, run [3]string) {
 		if !old[m] {
-			g.settings[m] = s
+			g.runs[m] = run
 		}
 	})
 	return g
@@ -103,9 +75,9 @@ func GainOf(text string, before ...string) Gain {
 // Brings returns the words that have come in one of their settings. One that was there already must have come with a neighbour on each side.
 func (g Gain) Brings(settings Settings) (brought []string) {
 	for m, which := range settings {
-		s, gained := g.settings[m]
-		for i, word := range s {
-			if inner := i == 1 || i == 2 && s[3] != ""; gained && which[i] && (inner || !g.had.Has(word)) {
+		run, gained := g.runs[m]
+		for i, word := range run {
+			if gained && which[i] && (i == 1 || !g.had.Has(word)) {
 				brought = append(brought, word)
 			}
 		}

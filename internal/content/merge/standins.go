@@ -4,7 +4,7 @@ import "slices"
 
 // The wording that wins a clash may have a name that the loser changed. That name never stays:
 //
-//  1. If the two changed different words, the passage gets the changes of both.
+//  1. If the two changed different words, the passage gets the changes of both. So it does if the winner corrected a name, and would undo a rewording.
 //  2. Otherwise what the loser typed in the name's place is put in.
 //  3. A [Blank] is left if it typed nothing there, or if its words cannot be parted from a name that the winner changed.
 //
@@ -13,6 +13,11 @@ import "slices"
 // canMix reports whether rule 1 applies. A sentence that one side added is never put inside one of the other's.
 func (m *merger) canMix(group []*alteration) bool {
 	return m.tied == (stretch{}) && !overlaps(group) && !slices.ContainsFunc(group, (*alteration).standsApart)
+}
+
+// correctsName reports whether an alteration only puts one name for another.
+func (m *merger) correctsName(a *alteration) bool {
+	return a.end-a.start == 1 && len(a.with) == 1 && a.with[0].move == nil && m.base.form(a.start) == asName && a.by.form(a.with[0].token) == asName
 }
 
 // standIn is the token that an alteration has typed for one of the base.

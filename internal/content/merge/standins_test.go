@@ -15,6 +15,7 @@ func TestAClashPutsInWhatTheLoserTypedForAName(t *testing.T) {
 	}{
 		"two spellings":  {"The mayor, Kari Nilsen, left.", "The mayor, Kari Nielsen, left.", "The mayor, Karin Nilsen, left.", []string{"The mayor, Karin Nielsen, left."}},
 		"and a wording":  {"Residents of Tromso have complained.", "Residents of Tromsø have complained.", "People in Tromso have been complaining.", []string{"People in Tromsø have been complaining."}},
+		"and a day":      {"It met in private on Tuesday and left.", "It met in private on Friday and left.", "It met behind doors on Tuesday, then left.", []string{"It met behind doors on Friday, then left."}},
 		"two redactions": {"We met Robin Quill there.", "We met one Quill there.", "We met Robin himself there.", []string{"We met one himself there."}},
 		"one word of both": {
 			"It was sent from Oslo to Tromso by mail on that day.", "It was sent from Bergen via Tromso by mail on that day.", "It was sent from Oslo towards Tromsø by mail on that day.",
@@ -68,15 +69,12 @@ func TestAClashSparesNoWordThatTellsNothing(t *testing.T) {
 	}
 }
 
-func TestAPlainWordIsPastedOnlyWithMoreOfItsSentence(t *testing.T) {
-	const story = "The board met in private on Tuesday and left. The tip came from kim. We rang Robin at home."
-	settings := SettingsOf([]string{"private", "and", "kim", "Robin"}, story)
+func TestOnlyAWordThatTellsSomethingIsPasted(t *testing.T) {
+	const story = "The board met on Tuesday and left. The tip came from kim on Friday. We rang Robin at home."
+	settings := SettingsOf([]string{"and", "kim", "Robin"}, story)
 	for text, brings := range map[string]bool{
-		"The bishops met in private last year.":           false,
 		"They came on Tuesday and left at once.":          false,
-		"Note: the board met in private.":                 true,
-		"Look. The tip came from kim. It may be wrong.":   true,
-		"Then some more came from kim.":                   true,
+		"We heard from kim on the phone.":                 true,
 		"On Monday we rang Robin twice, and got nowhere.": true,
 	} {
 		if got := GainOf(text).Brings(settings); len(got) > 0 != brings {

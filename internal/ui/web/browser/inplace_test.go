@@ -127,11 +127,13 @@ func TestUndoPutsNoCutNameIntoATextThatWasReplaced(t *testing.T) {
 func TestFinishingAClashAsksAboutBlanks(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
-	a := n.typists(t, "We met Petrov Quill Lund.\n", away, "Courts desk")[0]
+	a := n.typists(t, "We saw Petrov near Quill go by today.\n", away, "Courts desk")[0]
 	mend := a.cut()
-	n.editor.Write(draft, "We met Mr Pavel Ivan Lund.\n", client.Saved)
-	a.selectText("Quill Lund", 0) // Both change Quill, so neither's words can be put in for the other name.
-	a.press("Young")
+	n.editor.Write(draft, "We saw near Quill go by then.\n", client.Saved)
+	a.selectText("Quill ", 0) // Each deletes a name, and puts nothing in its place.
+	a.press("\b")
+	a.selectText("today", 0)
+	a.press("now")
 	a.see("On this device only")
 	mend()
 	a.click("Compare wordings")
