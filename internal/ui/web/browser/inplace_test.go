@@ -131,7 +131,7 @@ func TestFinishingAClashAsksAboutBlanks(t *testing.T) {
 	mend := a.cut()
 	n.editor.Write(draft, "We saw near Quill go by then.\n", client.Saved)
 	a.selectText("Quill ", 0) // Each deletes a name, and puts nothing in its place.
-	a.press("\b")
+	a.press(kb.Backspace)
 	a.selectText("today", 0)
 	a.press("now")
 	a.see("On this device only")
