@@ -128,6 +128,7 @@ const (
 	QuestionJoin    = schema.QuestionJoin
 	QuestionSuspend = schema.QuestionSuspend
 	QuestionKeepers = schema.QuestionKeepers
+	QuestionList    = schema.QuestionList
 	QuestionRestore = schema.QuestionRestore
 	QuestionWarning = schema.QuestionWarning
 )

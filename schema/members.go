@@ -27,7 +27,9 @@ const (
 	// QuestionSuspend and QuestionKeepers ask a keeper for the second signature.
 	QuestionSuspend MemberQuestionKind = "suspend"
 	QuestionKeepers MemberQuestionKind = "keepers"
-	// QuestionRestore asks an admin whether to let back in those who had access through a suspended person.
+	// QuestionList asks a keeper whether to list someone again whom a change of keepers has dropped.
+	QuestionList MemberQuestionKind = "list"
+	// QuestionRestore asks an admin whether to let back in those who lost access with a suspended person, or with a team's lead.
 	QuestionRestore MemberQuestionKind = "restore"
 	// QuestionWarning tells an admin of a suspended owner, or of a team without a lead. It can only be declined.
 	QuestionWarning MemberQuestionKind = "warning"

@@ -36,13 +36,19 @@ func (p *Peer) wireMembers(files members.Files) error {
 	}
 	*p.enforcer = members.Enforcer{
 		Device: p.device, Mesh: p.mesh, Node: p.node, Life: p.life, Ledger: p.ledger, Due: p.enforcer.Due,
-		Hosted: func() []authority.SpaceID { return p.home.Settings.Get().Hosted }, IsListedAgain: p.Members.IsListedAgain,
+		Hosted: p.hostedAndKept, IsListedAgain: p.Members.IsListedAgain,
 	}
 	p.Access.Lifts, p.Spaces.MemberList = p.Members.Lifts, p.Members.Joined
 	p.Joining.OwnListing, p.Joining.Vouches = p.Members.OwnListing, p.Members.Vouches
 	p.Invitations.Enlist, p.Invitations.Welcomed = p.Members.Enlist, p.Members.Welcomed
 	p.Operator.Hosting = p.Hosting
 	return p.Members.Resume()
+}
+
+func (p *Peer) hostedAndKept() []authority.SpaceID {
+	settings := p.home.Settings.Get()
+	dropped := settings.DroppedIDs()
+	return slices.DeleteFunc(slices.Clone(settings.Hosted), func(space authority.SpaceID) bool { return dropped[space] })
 }
 
 func (p *Peer) runMembers() {

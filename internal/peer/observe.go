@@ -106,6 +106,9 @@ func (p *Peer) observeVault(e vault.Event) {
 			return
 		}
 		p.catalog.ForgetNotes(e.Scope)
+		if strings.HasPrefix(e.Topic, note.TeamLeaversTopics) {
+			p.Teams.Due.Mark(e.Scope.Space)
+		}
 		if e.Topic != (note.Member{}).Topic() && !ofOne && !copylink.IsTopic(e.Topic) {
 			p.upkeep.Mark(e.Scope.Space)
 		}
@@ -133,6 +136,7 @@ func (p *Peer) receiveNotice(notice mesh.Notice) error {
 		invitations.VerdictKind:    p.Invitations.ReceiveVerdict,
 		members.WelcomeKind:        p.Members.ReceiveWelcome,
 		members.ProposalKind:       p.Members.ReceiveProposal,
+		members.DroppedKind:        p.Members.ReceiveDropped,
 		members.LapseKind:          p.Members.ReceiveLapse,
 	}
 	if handle, known := handlers[notice.Kind]; known {

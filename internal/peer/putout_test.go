@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/tools/slow"
 	"harborline/tools/testnet"
@@ -498,5 +499,99 @@ func TestAMemberWhoWasListedAgainLeadsTheirOwnTeam(t *testing.T) {
 		must(sam.AddToTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: tom.Self.Card}))(t)
 		must(sam.GrantTeam(ctx, client.TeamGrantRequest{Team: "desk", Scope: "paper", Level: client.Write}))(t)
 		awaitAccess(t, tom, "paper", true)
+	})
+}
+
+func TestALeadWhomTheOtherOwnersReplaceLosesTheTeamsSpaces(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, hosts := t.Context(), testnet.Community(t, 3)
+		leesKey, miasKey := identity.NewRecovery(), identity.NewRecovery()
+		ana, lee, mia := testnet.Device(t, "Ana", hosts...), deviceOf(t, leesKey, hosts), deviceOf(t, miasKey, hosts)
+		befriend(t, lee, ana)
+		befriend(t, mia, lee)
+		newSpace(t, ana, "paper")
+		must(lee.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+		must(lee.AddToTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: mia.Self.Card}))(t)
+		must(lee.ProposeOwners(ctx, client.OwnersRequest{Space: "desk", Trustees: &client.Quorum{People: []string{mia.Self.Card}, Need: 1}, Recovery: leesKey.Secret()}))(t)
+		must(ana.GrantTeam(ctx, client.TeamGrantRequest{Team: must(lee.Teams(ctx))(t)[0].Card, Scope: "paper", Level: client.Read}))(t)
+		awaitAccess(t, mia, "paper", true)
+		time.Sleep(time.Minute)
+		lee.Stop()
+		ana.Stop()
+
+		_, err := mia.ProposeOwners(ctx, client.OwnersRequest{Space: "desk", Add: []string{mia.Self.Card}, Remove: []string{lee.Self.Person}, Recovery: miasKey.Secret()})
+		if wantCode(t, err, client.CodeTimeout); !strings.Contains(err.Error(), "not yet in paper") {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
+		mia.Stop()
+		question(t, ana.Start(), client.QuestionWarning)
+		if allows(t, ana, lee, "paper") || !allows(t, ana, mia, "paper") {
+			t.Error("the lead alone should be out")
+		}
+	})
+}
+
+func TestKeepersAreAskedAboutAListingAndAProposalThatCrossedTheirChange(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, c := t.Context(), newCooperative(t)
+		mo, ned := c.fourKeepers()
+		sam, nia := c.member("Sam"), testnet.Device(t, "Nia", c.hosts...)
+		_, err := mo.Suspend(ctx, client.SuspendRequest{Who: sam.Self.Person})
+		wantCode(t, err, client.CodeTimeout)
+		question(t, c.lee, client.QuestionSuspend)
+		time.Sleep(time.Minute)
+		apart([]*testnet.Peer{c.hosts[0], c.kim, nia}, []*testnet.Peer{c.hosts[1], c.hosts[2], c.lee, mo, ned}, func() {
+			must(nia.JoinWith(ctx, client.JoinRequest{Link: must(c.kim.AddMember(ctx, client.NewMemberRequest{Name: "Nia"}))(t).Link, Timeout: client.Duration(testnet.Patience)}))(t)
+		}, func() { c.changeKeepers(mo, c.lee, c.lee, mo, ned) }, c.hosts[0], nia)
+		time.Sleep(3 * time.Minute)
+		must(c.lee.AnswerMembers(ctx, client.MemberAnswer{ID: question(t, c.lee, client.QuestionList).ID, Accept: true}))(t)
+		if time.Sleep(time.Minute); len(must(nia.Members(ctx, client.MemberSearch{Name: "Nia"}))(t).Members) != 1 {
+			t.Error("she is not listed")
+		}
+		_, err = c.lee.AnswerMembers(ctx, client.MemberAnswer{ID: question(t, c.lee, client.QuestionSuspend).ID, Accept: true})
+		wantCode(t, err, client.CodeTimeout)
+		must(mo.AnswerMembers(ctx, client.MemberAnswer{ID: question(t, mo, client.QuestionSuspend).ID, Accept: true}))(t)
+	})
+}
+
+func TestARestoredHostVouchesForNoLead(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, hosts := t.Context(), testnet.Community(t, 1)
+		p := &partners{t: t, hosts: hosts, ana: testnet.Device(t, "Ana", hosts...), pat: testnet.Device(t, "Pat", hosts...)}
+		must(p.pat.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+		lou := p.add(p.pat, "Lou", true)
+		card := must(p.pat.Teams(ctx))(t)[0].Card
+		newSpace(t, p.ana, "paper")
+		lou.Stop()
+		putBack := snapshotHome(t, hosts[0])
+		time.Sleep(time.Minute)
+		must(p.pat.RemoveFromTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: lou.Self.Person}))(t)
+		p.pat.Stop()
+		putBack()
+		time.Sleep(time.Minute)
+		if _, err := p.ana.GrantTeam(ctx, client.TeamGrantRequest{Team: card, Scope: "paper", Level: client.Read}); err == nil {
+			t.Error("the host was believed")
+		}
+	})
+}
+
+func TestADeletedSpaceFailsNoSuspensionAndARenamedTeamCanBeRevoked(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, c := t.Context(), newCooperative(t)
+		tom := c.member("Tom")
+		newSpace(t, tom, "old")
+		letIn(t, tom, c.lee, "old", client.Write)
+		must(tom.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "old"}))(t)
+		time.Sleep(time.Minute)
+		if done := must(c.suspend(tom))(t); len(done.Left) > 0 {
+			t.Errorf("what is left: %q", done.Left)
+		}
+
+		newSpace(t, c.kim, "paper")
+		must(c.kim.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+		must(c.kim.GrantTeam(ctx, client.TeamGrantRequest{Team: "desk", Scope: "paper", Level: client.Write}))(t)
+		must(c.kim.RenameScope(ctx, "desk", "metro"))(t)
+		must(c.kim.RevokeTeam(ctx, client.TeamGrantRequest{Team: "metro", Scope: "paper"}))(t)
 	})
 }

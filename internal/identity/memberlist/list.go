@@ -87,6 +87,11 @@ func (l *List) First() *Entry { return l.charters[0] }
 // Charter returns the one in force.
 func (l *List) Charter() *Entry { return l.charters[len(l.charters)-1] }
 
+// WasKeeper reports whether a device signed for a keeper under any charter, and is not barred now.
+func (l *List) WasKeeper(device identity.Chain) bool {
+	return !slices.ContainsFunc(l.Charter().Barred, device.Contains) && slices.ContainsFunc(l.charters, func(c *Entry) bool { return c.IsKeeper(device) })
+}
+
 // Add takes in an entry, and reports whether it is new. Of two charters that follow the same one, a copy keeps to the
 // one that it had first, unless it is told to [List.GiveWay].
 func (l *List) Add(e *Entry) (added bool, err error) {

@@ -75,3 +75,13 @@ func (c *Catalog) TeamSpaces(team authority.SpaceID) (leads map[authority.TeamID
 	}
 	return leads, failure
 }
+
+// TeamLeavers returns the places in a team that anyone has said, in a scope, to have ended. That is only their word.
+func (c *Catalog) TeamLeavers(scope vault.Scope, team authority.TeamID) (places [][32]byte) {
+	topic := note.TeamLeavers{ID: team}.Topic()
+	stored, _ := c.Vault.Labels(scope, topic) // One that becomes readable is news.
+	for _, n := range decoded[note.TeamLeavers](stored, topic) {
+		places = append(places, n.Note.Places...)
+	}
+	return places
+}

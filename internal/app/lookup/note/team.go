@@ -35,3 +35,15 @@ type TeamSpace struct {
 
 // Topic implements [Note].
 func (t TeamSpace) Topic() string { return TeamSpaceTopics + t.Mark.String() }
+
+// TeamLeaversTopics is how the topic of each [TeamLeavers] starts.
+const TeamLeaversTopics = "team-leavers/"
+
+// TeamLeavers tells a scope's admins of places in a team that have ended, where no lead is left to end their grants. Anyone in the team writes it.
+type TeamLeavers struct {
+	ID     authority.TeamID `cbor:"1,keyasint"`
+	Places [][32]byte       `cbor:"2,keyasint"`
+}
+
+// Topic implements [Note].
+func (t TeamLeavers) Topic() string { return TeamLeaversTopics + t.ID.String() }

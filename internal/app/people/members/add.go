@@ -28,7 +28,7 @@ func (s *Service) Add(ctx context.Context, req schema.NewMemberRequest) (schema.
 		r.name, err = input.CleanName(req.Name)
 	}
 	if err == nil && req.Who != "" {
-		r.card, err = s.Reach.FreshCard(ctx, req.Who)
+		r.card, err = s.freshCard(ctx, req.Who)
 	}
 	if err != nil {
 		return schema.NewMember{}, err

@@ -33,7 +33,7 @@ type Enforcer struct {
 	Life   *lifetime.Lifetime
 	Ledger *records.Ledger
 
-	// Hosted returns the spaces that a community peer has taken on. After a restore it may have nothing else of them.
+	// Hosted returns the spaces that a community peer has taken on, and not dropped. After a restore it may have nothing else of them.
 	Hosted func() []authority.SpaceID
 	// IsListedAgain reports whether someone who was suspended is known to be a member now.
 	IsListedAgain func(context.Context, identity.PersonID) bool
@@ -168,8 +168,8 @@ func (e *Enforcer) bringIn(ctx context.Context, d debt) error {
 
 // Exposure says what a suspended person still has in the spaces that this peer hosts.
 func (e *Enforcer) Exposure(list memberlist.ID, person identity.PersonID, number uint64) (left mesh.Exposure) {
-	lost := func(space authority.SpaceID) bool {
-		return e.Node.Graph(space, func(*authority.Graph) {}) != nil && !e.Node.Eraser.Destroyed(space)
+	lost := func(space authority.SpaceID) bool { // Or put back from a backup.
+		return e.Node.RecordFreshness(space).Unproven && !e.Node.Eraser.Destroyed(space)
 	}
 	if len(e.Node.AwaitingLostRecords()) > 0 || slices.ContainsFunc(e.Hosted(), lost) {
 		left |= mesh.Unconfirmed

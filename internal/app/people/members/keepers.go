@@ -208,10 +208,8 @@ func (s *Service) resolveKeepers(ctx context.Context, names []string) (keepers [
 	barred = slices.Clone(s.charter().Barred)
 	for _, who := range names {
 		card, err := s.Names.Grantee(who)
-		if err == nil && s.Secrecy(card.Person) == Source {
-			err = errSource()
-		} else if err == nil {
-			card, err = s.Reach.FreshCard(ctx, card.Person.String())
+		if err == nil {
+			card, err = s.freshCard(ctx, card.Person.String())
 		}
 		if err != nil {
 			return nil, nil, err

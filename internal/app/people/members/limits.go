@@ -20,6 +20,8 @@ const (
 	hostlessTurns = 8
 	// lapsePause is the time between tries to tell the keepers of a lapse.
 	lapsePause = 30 * time.Second
+	// droppedWait is how long a member whose listing has stopped counting waits for one that was signed again. Those spread more slowly than a charter.
+	droppedWait = 2 * time.Minute
 	// tokensLast is how long a device keeps one stock of tokens, and tokenCheck how often it looks whether their mint is still one.
 	// tokenPause is its first pause after a failure to fetch some.
 	tokensLast = 7 * 24 * time.Hour

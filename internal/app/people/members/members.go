@@ -330,7 +330,7 @@ func (s *Service) renewListing(ctx context.Context) error {
 		return err
 	case latest == nil:
 		s.showListing(ctx, *m)
-		return nil
+		return s.tellIfDropped(ctx, *m)
 	}
 	return s.keepListing(latest)
 }

@@ -22,13 +22,14 @@ import (
 	"harborline/schema"
 )
 
-// asked is a notice that waits for an answer. It has one of a Welcome, a Proposal and a Lapse.
+// asked is a notice that waits for an answer. It has one of a Welcome, a Proposal, a Lapse and a Dropped listing.
 type asked struct {
 	From     identity.PersonID `json:"from"`
 	Text     string            `json:"text"`
 	Welcome  *Membership       `json:"welcome,omitempty"`
 	Proposal []byte            `json:"proposal,omitempty"`
 	Lapse    []byte            `json:"lapse,omitempty"`
+	Dropped  []byte            `json:"dropped,omitempty"`
 }
 
 // question is one that stands now, with what accepting it does.
@@ -43,7 +44,7 @@ var errTooManyAsked = errors.New("too many questions about the list of members a
 func (s *Service) ask(id string, a asked) error {
 	err := s.Asked.Edit(func(all map[string]asked) error {
 		maps.DeleteFunc(all, func(key string, old asked) bool {
-			return key == id || old.Welcome == nil && s.standing(old) == nil && s.lacking(old.Lapse) == nil
+			return key == id || old.Welcome == nil && s.standing(old) == nil && s.lacking(old.Lapse) == nil && s.overtaken(old) == nil && s.dropped(old.Dropped) == nil
 		})
 		offers, fromSender := 0, 0
 		for _, old := range all {
@@ -98,6 +99,11 @@ func (s *Service) questions() (all []question) {
 			if q.Kind, q.accept = schema.QuestionSuspend, s.signAgain(lapse.Decision()); lapse.Decision().Kind == memberlist.Charter {
 				q.Kind = schema.QuestionKeepers
 			}
+		} else if proposed := s.overtaken(a); proposed != nil {
+			q.Kind, q.accept = schema.QuestionSuspend, s.signAgain(proposed)
+			q.Text += " The keepers have changed since, so accepting proposes it anew."
+		} else if listing := s.dropped(a.Dropped); listing != nil && s.IsKeeper() {
+			q.Kind, q.accept = schema.QuestionList, s.listAgain(listing)
 		} else if a.Welcome != nil && (joined == nil || !slices.Equal(joined.First, a.Welcome.First)) {
 			q.Kind, q.accept = schema.QuestionJoin, s.takeOffer(*a.Welcome)
 		} else {

@@ -28,6 +28,14 @@ func errSource() error {
 		WithHint("a source is in no space but their own, and `harborline offboard` removes them from that")
 }
 
+// freshCard looks up someone who is to be on the list. A source is refused first, since even that lookup comes from this device's address.
+func (s *Service) freshCard(ctx context.Context, who string) (identity.Card, error) {
+	if card, err := s.Names.Grantee(who); err == nil && s.Secrecy(card.Person) == Source {
+		return identity.Card{}, errSource()
+	}
+	return s.Reach.FreshCard(ctx, who)
+}
+
 // checkMaySuspend lets through someone who may be a source only if the list has them already.
 func (s *Service) checkMaySuspend(ctx context.Context, person identity.PersonID) error {
 	switch s.Secrecy(person) {

@@ -17,6 +17,9 @@ const (
 	addPause = 3 * time.Second
 	// retryPause comes before another try at letting people in.
 	retryPause = time.Minute
+	// maxLeaversNoted is how many leavers a space's admins are told of at a time, and heedPause comes before they ask again about any that the team's hosts did not confirm.
+	maxLeaversNoted = 16
+	heedPause       = 10 * time.Minute
 	// atOnce is how many people are let into a space at a time.
 	atOnce = 8
 )

@@ -61,9 +61,16 @@ func (s *Service) endPlaces(m mirror, of whose) error {
 		stays[place.Person] = of == leavers
 	}
 	ended := s.ended(m, func(p identity.PersonID) bool { return !stays[p] })
-	for more := len(ended) > 0; more && s.Catalog.Membership(m.space) == authority.Member; {
-		if err := s.Ledger.Change(m.space, func(g *authority.Graph) ([]*authority.Record, error) {
-			cut, err := g.EndPlace(s.Device, m.team.Team(), func(place [32]byte) bool { return ended[place] })
+	if len(ended) == 0 {
+		return nil
+	}
+	return s.endGrants(m.space, m.team.Team(), func(place [32]byte) bool { return ended[place] })
+}
+
+func (s *Service) endGrants(space authority.SpaceID, team authority.TeamID, ended func(place [32]byte) bool) error {
+	for more := true; more && s.Catalog.Membership(space) == authority.Member; {
+		if err := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+			cut, err := g.EndPlace(s.Device, team, ended)
 			if more = cut != nil && !g.Has(cut.ID()); !more {
 				return nil, err
 			} else if effect, err := g.Preview([]*authority.Record{cut}); err != nil || effect.Grants == 0 { // It is fenced, and so would the next be.
@@ -185,9 +192,13 @@ func (s *Service) Run(ctx context.Context) {
 		})
 	})
 	s.Due.MarkAll()
-	changed := func(space authority.SpaceID) { s.Life.LogFailure("noting a team's space", s.noteWhereabouts(space)) }
+	changed := func(space authority.SpaceID) {
+		s.Life.LogFailure("noting a team's space", s.noteWhereabouts(space))
+		s.heedLeavers(space)
+	}
 	s.follow(ctx, s.Due, endPause, changed, func(m mirror) {
 		s.Life.LogFailure("taking a team's leavers out", s.endPlaces(m, leavers))
+		s.Life.LogFailure("telling of a team's leavers", s.tellOfLeavers(m))
 		additions.Mark(m.space)
 	})
 }

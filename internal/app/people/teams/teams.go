@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"harborline/internal/app/local/apitypes"
@@ -52,6 +53,8 @@ type Service struct {
 
 	// adding keeps this device from letting one person into a space twice.
 	adding await.Locks[authority.SpaceID]
+	// heeding has the teams whose hosts are being asked about their leavers, or were a moment ago.
+	heeding sync.Map
 }
 
 // Create makes a team.
@@ -400,7 +403,7 @@ func (s *Service) finishIn(ctx context.Context, m mirror, person identity.Person
 	}
 	err := cmp.Or(s.endPlaces(m, leavers), s.renewPlaces(ctx, m, &person), behind)
 	if err == nil && !self && len(s.ended(m, func(p identity.PersonID) bool { return p == person || person == everyone })) > 0 {
-		err = schema.Errorf(schema.CodeForbidden, "you are no lead there, so it takes one who is, or an admin of that space")
+		err = schema.Errorf(schema.CodeForbidden, "you are no lead there, so it takes the device of one who is, or of an admin of that space")
 	}
 	if cuts := slices.DeleteFunc(slices.Clone(s.Ledger.PendingIn(m.space)), func(r *authority.Record) bool { return !r.IsCut() }); len(cuts) > 0 {
 		_, unconfirmed := s.Ledger.ConfirmRecords(ctx, catalog.RootOf(m.space), w, cuts...)

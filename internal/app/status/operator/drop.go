@@ -77,6 +77,7 @@ func (s *Service) Drop(ctx context.Context, req schema.DropRequest) (schema.Drop
 		return schema.Dropped{}, err
 	}
 	status, held := s.Node.SpaceStatus(id)
+	held = held || slices.Contains(s.Home.Settings.Get().Hosted, id) // One that was lost with the store may never come back.
 	out := schema.Dropped{ID: codec.FormatID(id), Space: held}
 	if dropped := s.Home.Settings.Get().DroppedIDs()[id]; req.Undo && !dropped {
 		return schema.Dropped{}, schema.Errorf(schema.CodeNotFound, "that has not been dropped").WithHint("`harborline hosted` lists what has")

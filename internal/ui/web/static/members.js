@@ -12,7 +12,7 @@ import { button, checkbox, copyBox, dialog, field, input, paged, pasteBox, prima
 import { count, explain, levels, list, scopeHref } from './words.js';
 
 /**
- * @typedef {{id: string, kind: 'join' | 'suspend' | 'keepers' | 'restore' | 'warning', text: string}} Question
+ * @typedef {{id: string, kind: 'join' | 'suspend' | 'keepers' | 'list' | 'restore' | 'warning', text: string}} Question
  * @typedef {{list: string, name: string, link: string, current: boolean, keeper: boolean, suspended: boolean, gateway: string, questions: Question[]}} Cooperative
  * @typedef {{person: string, name: string, contact: string, keeper: boolean, suspended: boolean}} Member
  * @typedef {{members: {name: string, teams: string[], person: string, before?: 'listed' | 'invited', problem: string}[], new_teams: string[], invited: number, file?: string}} Imported
@@ -202,8 +202,8 @@ function tellDecision(done) {
   if (done) toast(done.proposed ? 'Nothing changes until a second keeper agrees. They are being asked.' : done.text);
 }
 
-const titles = { join: 'Join a cooperative?', suspend: 'Suspend a member?', keepers: 'Change the keepers?', restore: 'People lost access with a suspended member', warning: 'A space needs your attention' };
-const accepts = { join: 'Join', suspend: 'Suspend', keepers: 'Agree', restore: 'Let them back in', warning: '' };
+const titles = { join: 'Join a cooperative?', suspend: 'Suspend a member?', keepers: 'Change the keepers?', list: 'List a member again?', restore: 'People lost access along with someone else', warning: 'A space needs your attention' };
+const accepts = { join: 'Join', suspend: 'Suspend', keepers: 'Agree', list: 'List again', restore: 'Let them back in', warning: '' };
 
 reviewKinds.push({
   pick: () => cooperative().questions,
