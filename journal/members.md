@@ -162,7 +162,8 @@ So a change of owners, a lowering, a new place or a new grant to the team each u
 
 ### The rule
 
-Whatever was taken from a person by name stays taken, however long ago. A team gives them no more than they now have by name.
+Whatever was taken from a person by name stays taken, however long ago. A team gives them no more than they were left, or have been given by name since.
+At first any revoke counted. A tester ended a lead's stint as an admin and then made him a member, and he lost the space. So a revoke counts only for terms that it left the person without.
 
 That needs to tell a revoke that is aimed at a person from one that ends a place, or the team's stay. These options were weighed, and only the last was built.
 

@@ -108,3 +108,56 @@ func TestATeamsOwnRevokeHasItsTargetsMark(t *testing.T) {
 	s := tell(t, "owners olga\na: olga grant ann write+ / team red\nb: olga grant bob write /")
 	s.then("! olga revoke b team red\n! olga revoke a team blue\nr: olga revoke a team red\n? dead a")
 }
+
+func TestTermsByNameAreATeamsOnlyIfTheyLowerWhatItAloneGave(t *testing.T) {
+	const read, write = "owners olga\nr: olga grant sam read / team red\n", "owners olga\nr: olga grant sam write / team red\n"
+	for diagram, want := range map[string]bool{write: true, read: false, write + "b: olga grant sam write / team blue": false, write + "own: olga grant sam read /": false} {
+		s := tell(t, diagram)
+		terms := s.g.WithinTeam(dev("olga").Chain(), Terms{To: Audience{Person: who("sam")}, Scope: s.scope("/"), Level: Write, Until: maxEndDate})
+		equal(t, diagram, terms.Team != TeamID{}, want)
+	}
+}
+
+func TestAChangeOfPlaceKeepsWhatAnAdminLeft(t *testing.T) {
+	team := TeamID(seed("red"))
+	for name, c := range map[string]struct {
+		take func(*story)
+		left Level
+	}{
+		"a stint as admin ends": {func(s *story) { s.then("stint: olga grant sam admin /\nr: olga revoke stint") }, Write},
+		"no longer to share":    {func(s *story) { equal(s.t, "lowering", s.give("olga", "sam", Write), nil) }, Write},
+		"only to read":          {func(s *story) { equal(s.t, "lowering", s.give("olga", "sam", Read), nil) }, Read},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := tell(t, "owners olga\na: olga grant ann write+ / team red")
+			passOn := func(lead string, place Place) {
+				for _, terms := range s.g.MissingPlaces(who(lead), team, []Place{place}) {
+					s.add(must(s.g.Grant(dev(lead), terms)))
+				}
+			}
+			passOn("ann", Place{ID: seed("lead"), Person: who("sam"), Lead: true})
+			c.take(s)
+			passOn("ann", Place{ID: seed("member"), Person: who("sam")})
+			s.add(must(s.g.EndPlace(dev("ann"), team, func(place [32]byte) bool { return place == seed("lead") })))
+			equal(t, "level as a member", s.g.Level(who("sam"), s.scope("/")), c.left)
+
+			s.add(must(s.g.RemoveTeam(dev("olga"), team, s.scope("/")))...)
+			s.then("again: olga grant ann read+ / team red")
+			passOn("ann", Place{ID: seed("member"), Person: who("sam")})
+			equal(t, "level once the team only reads", s.g.Level(who("sam"), s.scope("/")), Read)
+		})
+	}
+}
+
+func TestOnlyTheLastDayOfWhatATeamGaveKeepsAPersonOut(t *testing.T) {
+	const byName, byTeam = "own: olga grant sam write /\n", "in: ann grant sam write / via a team red\n"
+	for had, want := range map[string]bool{"": false, byName: false, byTeam: true, byTeam + byName: true, byName + byTeam: true} {
+		s := tell(t, "owners olga\na: olga grant ann write+ / team red\n"+had)
+		terms := Terms{To: Audience{Person: who("sam")}, Scope: s.scope("/"), Level: Write, Until: maxEndDate, Replaces: true}
+		dated := must(s.g.Grant(dev("olga"), s.g.WithinTeam(dev("olga").Chain(), terms)))
+		s.add(slices.Concat([]*Record{dated}, must(s.g.Replace(dev("olga"), dated, dated)))...)
+		s.add(must(s.g.Revoke(dev("olga"), dated.ID(), false))) // as without hosts, when the day has come
+		terms.Until, terms.Team = 0, seed("red")
+		equal(t, "put out after "+had, s.g.IsPutOut(terms), want)
+	}
+}

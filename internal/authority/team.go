@@ -173,7 +173,11 @@ func (g *Graph) MissingPlaces(lead identity.PersonID, team TeamID, places []Plac
 			stands := func(x *grant) bool { // Or another lead has seen the place end.
 				return via.leads(x) && x.record.Nonce() == place.ID && (x.live() || x.revoke != nil && !before.has(x.at))
 			}
-			if p := g.people[place.Person]; p == nil || !slices.ContainsFunc(p.grants, stands) && !g.IsPutOut(terms) && g.Suspensions(p.id) <= place.Lifts {
+			if p := g.people[place.Person]; p == nil {
+				missing = append(missing, terms)
+			} else if slices.ContainsFunc(p.grants, stands) || g.Suspensions(p.id) > place.Lifts {
+				continue
+			} else if terms, ok := g.mostAllowed(terms); ok {
 				missing = append(missing, terms)
 			}
 		}

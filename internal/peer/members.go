@@ -220,7 +220,7 @@ func (c Combined) lackingSpaces(ctx context.Context, team authority.SpaceID, w s
 		return schema.Errorf(schema.CodeTimeout, "that is done in the team's spaces that this device has, but another lead has it in a space that you are not in").
 			WithHint("that lead's device does the same there once it is online")
 	}
-	if len(c.unreachedIn(ctx, c.Peer)) == 0 && c.Joining.CountNotices() == 0 && !c.device.Chain().IsConfined() {
+	if len(c.unreachedIn(ctx, c.Peer)) == 0 && c.Joining.CountNotices() == 0 && !c.isUntold() && !c.device.Chain().IsConfined() {
 		return nil
 	}
 	return schema.Errorf(schema.CodeTimeout, "that is done in the team's spaces that this device has, but it lacks some of your spaces").

@@ -70,11 +70,15 @@ func (c Combined) Offboard(ctx context.Context, req schema.OffboardRequest) (sch
 	return out, err
 }
 
+func (c Combined) isUntold() bool { return !c.device.Chain().IsConfined() && c.mesh.IsShutOutOfLists() }
+
 // mayBeUntold says why this device may not even know of some of the person's spaces, and where to ask instead. Both are empty if it knows of all.
 func (c Combined) mayBeUntold(mail mesh.Mail) (why, advice string) {
 	switch {
 	case c.device.Chain().IsConfined():
 		return "it is not told of your others, since it was linked to only some", "on a device that has them all"
+	case c.isUntold():
+		return "your other devices have yet to tell it of yours", "once one of them has been online"
 	case mail != mesh.MailRead:
 		return "no community peer has said whether you have more", "once this device is online"
 	}
@@ -116,7 +120,7 @@ func (c Combined) awaitMail(ctx context.Context) (mail mesh.Mail) {
 	if asked := time.Now(); c.mesh.Status().Peers > 0 {
 		c.life.Poll(ctx, awaitsync.JoinWait, func() bool {
 			mail = c.mesh.CheckMail(asked)
-			return mail != mesh.MailAwaited
+			return mail != mesh.MailAwaited && !c.isUntold()
 		})
 	}
 	return mail

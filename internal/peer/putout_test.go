@@ -147,15 +147,20 @@ func TestImportingAgainMakesNoSecondLink(t *testing.T) {
 }
 
 func TestASpareOrUsedLinkListsNobody(t *testing.T) {
-	for _, after := range []string{"a suspension", "a restore"} {
+	for _, after := range []string{"a suspension", "leaving the team", "a restore"} {
 		testnet.RunVirtual(t, after, func(t *testing.T) {
 			ctx, c := t.Context(), newCooperative(t)
-			invite := func() client.NewMember { return must(c.kim.AddMember(ctx, client.NewMemberRequest{Name: "Bo Li"}))(t) }
+			must(c.kim.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+			invite := func() client.NewMember {
+				return must(c.kim.AddMember(ctx, client.NewMemberRequest{Name: "Bo Li", Teams: []string{"desk"}}))(t)
+			}
 			link, spare := invite().Link, invite().Link
 			putBack := snapshotHome(t, c.kim)
 			bo := c.accept("Bo", link)
 			if time.Sleep(15 * time.Second); after == "a suspension" {
 				must(c.suspend(bo))(t)
+			} else if after == "leaving the team" {
+				must(c.kim.RemoveFromTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: bo.Self.Person}))(t)
 			} else {
 				putBack()
 				spare = link
@@ -544,6 +549,7 @@ func TestKeepersAreAskedAboutAListingAndAProposalThatCrossedTheirChange(t *testi
 		apart([]*testnet.Peer{c.hosts[0], c.kim, nia}, []*testnet.Peer{c.hosts[1], c.hosts[2], c.lee, mo, ned}, func() {
 			must(nia.JoinWith(ctx, client.JoinRequest{Link: must(c.kim.AddMember(ctx, client.NewMemberRequest{Name: "Nia"}))(t).Link, Timeout: client.Duration(testnet.Patience)}))(t)
 		}, func() { c.changeKeepers(mo, c.lee, c.lee, mo, ned) }, c.hosts[0], nia)
+		question(t, nia, client.QuestionWarning)
 		time.Sleep(3 * time.Minute)
 		must(c.lee.AnswerMembers(ctx, client.MemberAnswer{ID: question(t, c.lee, client.QuestionList).ID, Accept: true}))(t)
 		if time.Sleep(time.Minute); len(must(nia.Members(ctx, client.MemberSearch{Name: "Nia"}))(t).Members) != 1 {
@@ -591,7 +597,42 @@ func TestADeletedSpaceFailsNoSuspensionAndARenamedTeamCanBeRevoked(t *testing.T)
 		newSpace(t, c.kim, "paper")
 		must(c.kim.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
 		must(c.kim.GrantTeam(ctx, client.TeamGrantRequest{Team: "desk", Scope: "paper", Level: client.Write}))(t)
-		must(c.kim.RenameScope(ctx, "desk", "metro"))(t)
+		must(c.kim.Rename(ctx, "desk", "metro"))(t)
 		must(c.kim.RevokeTeam(ctx, client.TeamGrantRequest{Team: "metro", Scope: "paper"}))(t)
+	})
+}
+
+func TestADeviceThatWasJustLinkedIsNotSureOfTheSpacesUntilItIsTold(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, hosts := t.Context(), testnet.Community(t, 3)
+		ana, sam, laptop := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Sam", hosts...), testnet.New(t, peer.InitOptions{})
+		newSpace(t, ana, "probe")
+		ana.Share(sam, "probe", client.Read)
+		time.Sleep(time.Minute)
+		laptop.SetHome(t.TempDir() + "/home")
+		for _, host := range hosts {
+			host.Stop()
+		}
+		linked := must(ana.LinkDevice(ctx, client.LinkDeviceRequest{Request: must(peer.RequestLink(laptop.Config.Home))(t).String(), Name: "laptop"}))(t)
+		must(peer.FinishLink(laptop.Config.Home, linked.Answer, ""))(t)
+		ana.Stop()
+		for _, host := range hosts {
+			host.Start()
+		}
+		for range 2 {
+			laptop.Start()
+			if time.Sleep(time.Minute); len(must(laptop.Sees(ctx, sam.Self.Person))(t).Unsure) == 0 {
+				t.Error("the laptop is sure")
+			}
+			_, err := laptop.Offboard(ctx, client.OffboardRequest{Who: sam.Self.Person, OnlyMine: true})
+			wantCode(t, err, client.CodeTimeout)
+			laptop.Stop()
+		}
+		ana.Start()
+		laptop.Start()
+		until(t, "the laptop to be told", func() bool {
+			sight := must(laptop.Sees(ctx, sam.Self.Person))(t)
+			return len(sight.Scopes) == 1 && len(sight.Unsure) == 0
+		})
 	})
 }

@@ -72,6 +72,13 @@ const (
 	ListsRead
 )
 
+// IsShutOutOfLists reports whether this device is so new that none of the person's others has sealed its list to it yet.
+func (m *Mesh) IsShutOutOfLists() bool {
+	m.profile.mu.Lock()
+	defer m.profile.mu.Unlock()
+	return m.profile.shutOut
+}
+
 // OtherLists reports on those lists.
 func (m *Mesh) OtherLists() Lists {
 	l := m.resident.current()

@@ -32,6 +32,8 @@ type profile struct {
 	again    map[tag]int64 // see savedProfile
 	unsaved  bool          // state differs from its file
 	resealAt time.Time
+	// shutOut is set while other devices' lists have come, and none was sealed to this one. It has a file of its own.
+	shutOut, shutOutSaved bool
 }
 
 // profileState is the part that is kept on disk.
@@ -72,8 +74,12 @@ func openProfile(m *Mesh) *profile {
 	if p.state, p.again = readProfile(m, p.path); p.state.Writer == 0 {
 		p.state = profileState{Writer: rand.Uint64() | 1, List: entries{}, Slots: map[slot]tag{}, Notices: map[tag]int64{}}
 	}
+	p.shutOut = readCache[bool](m, p.path+shutOutSuffix)
+	p.shutOutSaved = p.shutOut
 	return p
 }
+
+const shutOutSuffix = "-shut-out"
 
 // changed schedules a save. The lock is held.
 func (p *profile) changed() {
@@ -99,8 +105,12 @@ func (p *profile) write() {
 	}
 	state, again := p.state, maps.Clone(p.again)
 	state.List, state.Slots, state.Notices = maps.Clone(state.List), maps.Clone(state.Slots), maps.Clone(state.Notices)
-	p.unsaved = false
+	shutOut, news := p.shutOut, p.shutOut != p.shutOutSaved
+	p.unsaved, p.shutOutSaved = false, shutOut
 	p.mu.Unlock()
+	if news {
+		p.mesh.saveCache(p.path+shutOutSuffix, shutOut)
+	}
 	p.mesh.saveCache(p.path, savedProfile{State: state, Again: again})
 }
 
@@ -182,6 +192,7 @@ func (p *profile) mergeList(from parcel, recovery *identity.Recovery, report fun
 			return
 		}
 	}
+	p.shutOut = list == nil && (p.shutOut || len(p.state.Slots) == 0 && !header.chain.IsConfined() && !p.card.Retired(header.chain))
 	if len(p.state.Slots) >= maxLists {
 		clear(p.state.Slots)
 	}

@@ -8,7 +8,6 @@ import (
 	"harborline/internal/app/local/apitypes"
 	"harborline/internal/app/local/input"
 	"harborline/internal/app/people/invitations"
-	"harborline/internal/app/people/teams"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
@@ -116,8 +115,7 @@ func (s *Service) Enlist(ctx context.Context, i invitations.Invitation, card ide
 	if err != nil {
 		return nil, err
 	}
-	by, err := s.checkUnspent(ctx, m, i, card.Person)
-	if err != nil {
+	if err := s.checkUnspent(ctx, m, i, card.Person); err != nil {
 		return nil, err
 	}
 	listing, err := s.listingOf(ctx, card.Person)
@@ -131,7 +129,7 @@ func (s *Service) Enlist(ctx context.Context, i invitations.Invitation, card ide
 		return nil, err
 	}
 	for _, team := range i.Teams {
-		err := s.Teams.Enter(ctx, team, card, &by)
+		err := s.Teams.Enter(ctx, team, card, &authority.Offer{Seen: i.Seen})
 		if apitypes.Failed(err) && !invitations.IsFinal(err) { // They are a member even if the team is no longer this person's to give.
 			return nil, err
 		}
@@ -141,18 +139,27 @@ func (s *Service) Enlist(ctx context.Context, i invitations.Invitation, card ide
 }
 
 // checkUnspent refuses an invitation that the list shows to be used, which this device may have forgotten in a restore.
-// It also refuses one that a member of its name may have kept as a spare, if they have been suspended since.
-func (s *Service) checkUnspent(ctx context.Context, m Membership, i invitations.Invitation, person identity.PersonID) (teams.Invited, error) {
-	by := teams.Invited{Offer: authority.Offer{Seen: i.Seen}}
+// It also refuses one that a member of its name may have kept as a spare, if they have been suspended or taken out of one of its teams since.
+func (s *Service) checkUnspent(ctx context.Context, m Membership, i invitations.Invitation, person identity.PersonID) error {
 	namesakes, err := s.namesakes(ctx, m, i.Name)
-	spent := s.suspensionsOf(namesakes) > i.Suspensions && i.State != schema.InvitationAdmitted
-	for _, e := range namesakes {
-		by.Namesakes, spent = append(by.Namesakes, e.Person), spent || e.Invitation == i.Mark() && e.Person != person
+	if err != nil || i.State == schema.InvitationAdmitted {
+		return err
 	}
-	if err == nil && spent {
-		err = schema.Errorf(schema.CodeForbidden, "the invitation has been used, or a member of its name has been suspended")
+	spent := s.suspensionsOf(namesakes) > i.Suspensions
+	for _, e := range slices.DeleteFunc(namesakes, func(e *memberlist.Entry) bool { return e.Person == person }) {
+		spent = spent || e.Invitation == i.Mark()
+		for _, team := range i.Teams {
+			out, err := s.Teams.WasTakenOut(team, e.Person, authority.Offer{Seen: i.Seen})
+			if err != nil {
+				return err
+			}
+			spent = spent || out
+		}
 	}
-	return by, err
+	if spent {
+		return schema.Errorf(schema.CodeForbidden, "the invitation has been used, or a member of its name has been put out since")
+	}
+	return nil
 }
 
 // Welcomed joins the list of a keeper whose invitation this person has accepted, and returns its name.

@@ -111,6 +111,13 @@ func (s *Service) questions() (all []question) {
 		}
 		all = append(all, q)
 	}
+	if joined != nil && s.dropped(joined.Listing) != nil {
+		id := codec.FormatID(sha256.Sum256(joined.Listing))
+		if declined, _ := s.Declined.Lookup(id); !declined {
+			all = append(all, question{MemberQuestion: schema.MemberQuestion{ID: id, Kind: schema.QuestionWarning,
+				Text: "The keepers have changed, and the one who listed you has left. If no other has listed you within two minutes, this device asks them to."}})
+		}
+	}
 	for _, space := range s.Node.Spaces() {
 		all = append(all, s.questionsIn(space)...)
 	}

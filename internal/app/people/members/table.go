@@ -197,7 +197,9 @@ func (t table) mayHoldRows(cell string) bool {
 		return first != "" && strings.Trim(first, separator+" ") == ""
 	}
 	return first == "" || strings.HasPrefix(first, separator) ||
-		slices.ContainsFunc(strings.Split(rest, "\n"), func(line string) bool { return t.heading != nil && strings.Count(line, separator) >= len(t.heading)-1 })
+		slices.ContainsFunc(strings.Split(rest, "\n"), func(line string) bool { // In prose a space follows a comma.
+			return t.heading != nil && strings.Count(line, separator)-strings.Count(line, separator+" ") >= len(t.heading)-1
+		})
 }
 
 func repeatedHeading(heading []string) string {
@@ -249,17 +251,20 @@ func (t table) readRow(cells []string) (r row, err error) {
 	return r, err
 }
 
-// wholeName drops nothing of a name. Beside one half, "Name" is the other, unless it has that half's very words and more.
+// wholeName drops nothing of a name. "Name" is the whole if it has the words of the halves and more. Otherwise it is the half that is missing.
 func wholeName(parts map[column]string) string {
 	first, last, bare := parts[firstName], parts[lastName], parts[bareName]
+	words := func(name string) []string {
+		return strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
+	}
+	halves, all := words(first+" "+last), words(bare)
 	switch {
-	case first != "" && last != "":
-	case first != "" && !strings.Contains(" "+bare, " "+first+" "):
-		last = bare
-	case last != "" && !strings.Contains(bare+" ", " "+last+" "):
-		first = bare
-	default:
+	case len(all) > len(halves) && !slices.ContainsFunc(halves, func(word string) bool { return !slices.Contains(all, word) }):
 		first, last = bare, ""
+	case first == "":
+		first = bare
+	case last == "":
+		last = bare
 	}
 	return cmp.Or(parts[fullName], strings.TrimSpace(first+" "+last), parts[displayName])
 }

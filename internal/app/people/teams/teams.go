@@ -198,33 +198,34 @@ func (s *Service) give(ctx context.Context, team authority.SpaceID, pass access.
 	return s.Access.Give(ctx, pass)
 }
 
-// Invited is the invitation by which a person enters a team.
-type Invited struct {
-	authority.Offer
-	// Namesakes are the members of the name that it was made out to. It may be a spare link of one of them.
-	Namesakes []identity.PersonID
-}
-
 // Enter puts a person in a team, unless they are in it, for a file or for an invitation.
 // Nobody has been shown the person's removal, so it undoes none, whenever that was.
-func (s *Service) Enter(ctx context.Context, team authority.SpaceID, card identity.Card, by *Invited) error {
+func (s *Service) Enter(ctx context.Context, team authority.SpaceID, card identity.Card, offer *authority.Offer) error {
 	if s.Has(team, card.Person) {
 		return nil
 	} else if err := s.Access.AwaitCaughtUp(team); err != nil {
 		return err
 	}
-	termsOf := func(person identity.PersonID) authority.Terms {
-		return authority.Terms{To: authority.Audience{Person: person}, Scope: team.Root(), Level: authority.Write}
-	}
-	terms, name := termsOf(card.Person), s.name(team)
+	terms, name := placeFor(card.Person, team), s.name(team)
 	return s.give(ctx, team, access.Pass{Card: card, Terms: terms, Check: func(g *authority.Graph) error {
-		outSince := func(namesake identity.PersonID) bool { return g.Undoes(by.Offer, termsOf(namesake)) }
 		if g.Undoes(authority.Offer{Seen: []authority.RecordID{authority.RecordID(team)}}, terms) ||
-			by != nil && (g.Lapsed(by.Offer, s.Device.Person(), terms) || slices.ContainsFunc(by.Namesakes, outSince)) {
+			offer != nil && g.Lapsed(*offer, s.Device.Person(), terms) {
 			return schema.Errorf(schema.CodeForbidden, "they were taken out of the team %q", name).WithHint("`harborline team add` lets them back in")
 		}
 		return nil
 	}})
+}
+
+func placeFor(person identity.PersonID, team authority.SpaceID) authority.Terms {
+	return authority.Terms{To: authority.Audience{Person: person}, Scope: team.Root(), Level: authority.Write}
+}
+
+// WasTakenOut reports whether a person has been taken out of a team since an offer was made.
+func (s *Service) WasTakenOut(team authority.SpaceID, person identity.PersonID, since authority.Offer) (bool, error) {
+	if err := s.Access.AwaitCaughtUp(team); err != nil || s.Has(team, person) {
+		return false, err
+	}
+	return catalog.InGraph(s.Node, team, func(g *authority.Graph) (bool, error) { return g.Undoes(since, placeFor(person, team)), nil })
 }
 
 // Has reports whether a person is in a team.

@@ -202,7 +202,7 @@ function tellDecision(done) {
   if (done) toast(done.proposed ? 'Nothing changes until a second keeper agrees. They are being asked.' : done.text);
 }
 
-const titles = { join: 'Join a cooperative?', suspend: 'Suspend a member?', keepers: 'Change the keepers?', list: 'List a member again?', restore: 'People lost access along with someone else', warning: 'A space needs your attention' };
+const titles = { join: 'Join a cooperative?', suspend: 'Suspend a member?', keepers: 'Change the keepers?', list: 'List a member again?', restore: 'People lost access along with someone else', warning: 'This needs your attention' };
 const accepts = { join: 'Join', suspend: 'Suspend', keepers: 'Agree', list: 'List again', restore: 'Let them back in', warning: '' };
 
 reviewKinds.push({
