@@ -156,6 +156,20 @@ func (g *Graph) leadsOf(id identity.PersonID, team TeamID) (leads []*grant) {
 // Leads reports whether a person has a live grant here as a team's lead.
 func (g *Graph) Leads(id identity.PersonID, team TeamID) bool { return len(g.leadsOf(id, team)) > 0 }
 
+// LostWithTeam reports whether a person has had grants of a team's here, and all have ended because the whole team was taken out.
+func (g *Graph) LostWithTeam(id identity.PersonID, team TeamID) (lost bool) {
+	isOut := func(c *cut) bool { return c.record.isTeamsOwn() && len(c.record.Keep()) == 0 && (c.target.via == nil || !c.target.via.leads(c.target)) }
+	for _, x := range g.grantsTo(Audience{Person: id}) {
+		if x.record.Team() != team {
+			continue
+		} else if x.live() {
+			return false
+		}
+		lost = lost || slices.ContainsFunc(slices.Collect(g.killers(x)), isOut)
+	}
+	return lost
+}
+
 // MissingPlaces returns the grants that a lead has yet to pass on. It leaves out any that would undo
 // what was taken from a person here.
 func (g *Graph) MissingPlaces(lead identity.PersonID, team TeamID, places []Place) (missing []Terms) {

@@ -217,8 +217,8 @@ func (c Combined) lackingSpaces(ctx context.Context, team authority.SpaceID, w s
 		return nil
 	}
 	if c.awaitMail(ctx); c.Teams.IsInOtherSpaces(team) {
-		return schema.Errorf(schema.CodeTimeout, "that is done in the team's spaces that this device has, but another lead has it in a space that you are not in").
-			WithHint("that lead's device does the same there once it is online")
+		return schema.Errorf(schema.CodeTimeout, "that is done in the team's spaces that this device has, but the team is also in a space that you are not in").
+			WithHint("another lead's device does the same there once it is online; if it has no lead left, tell that space's admin")
 	}
 	if len(c.unreachedIn(ctx, c.Peer)) == 0 && c.Joining.CountNotices() == 0 && !c.isUntold() && !c.device.Chain().IsConfined() {
 		return nil

@@ -636,3 +636,35 @@ func TestADeviceThatWasJustLinkedIsNotSureOfTheSpacesUntilItIsTold(t *testing.T)
 		})
 	})
 }
+
+func TestASpaceWhoseLastLeadHasLeftKeepsARemovalPendingUntilTheTeamIsOut(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, hosts := t.Context(), testnet.Community(t, 3)
+		p := &partners{t: t, hosts: hosts, ana: testnet.Device(t, "Ana", hosts...), pat: testnet.Device(t, "Pat", hosts...)}
+		newSpace(t, p.ana, "paper")
+		must(p.pat.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+		lee, sam, bo := p.add(p.pat, "Lee", true), p.add(p.pat, "Sam", false), p.add(p.pat, "Bo", false)
+		befriend(t, lee, p.ana)
+		befriend(t, bo, lee)
+		p.grant("paper")
+		awaitAccess(t, bo, "paper", true)
+		sam.Stop()
+		time.Sleep(time.Minute)
+		for _, notice := range must(p.pat.Notices(ctx))(t) {
+			if err := p.pat.DeclineNotice(ctx, notice.ID); err != nil {
+				t.Fatal(err)
+			}
+		}
+		remove := func(person *testnet.Peer) error {
+			_, err := p.pat.RemoveFromTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: person.Self.Person})
+			time.Sleep(time.Minute)
+			return err
+		}
+		wantCode(t, remove(lee), client.CodeTimeout)
+		wantCode(t, remove(sam), client.CodeTimeout)
+		must(p.ana.RevokeTeam(ctx, client.TeamGrantRequest{Team: "desk", Scope: "paper"}))(t)
+		if time.Sleep(time.Minute); remove(sam) != nil {
+			t.Error("it is still pending")
+		}
+	})
+}

@@ -56,7 +56,8 @@ func (c *Catalog) TeamNames(space authority.SpaceID) schema.Names {
 	return names
 }
 
-// TeamSpaces returns the marks of the spaces that a team is in, by the latest word of each of its present leads.
+// TeamSpaces returns the marks of the spaces that a team is in, each with those of its present leads whose latest word that is.
+// A space has none of them if the last word of all is that of a lead who has left, since the team stays in it.
 func (c *Catalog) TeamSpaces(team authority.SpaceID) (leads map[authority.TeamID][]identity.PersonID, failure error) {
 	leads = map[authority.TeamID][]identity.PersonID{}
 	for _, topic := range c.Vault.Topics(RootOf(team), note.TeamSpaceTopics) {
@@ -64,8 +65,11 @@ func (c *Catalog) TeamSpaces(team authority.SpaceID) (leads map[authority.TeamID
 		failure = cmp.Or(failure, err)
 		notes, heard := decoded[note.TeamSpace](stored, topic), map[identity.PersonID]bool{}
 		_ = c.Node.Graph(team, func(g *authority.Graph) { // One that has gone has no notes.
-			for _, n := range notes {
+			for i, n := range notes {
 				person, _ := g.PersonOf(n.Author)
+				if i == 0 && n.Note.In {
+					leads[n.Note.Mark] = nil
+				}
 				if !heard[person] && n.Note.In && g.Level(person, team.Root()) == authority.Admin {
 					leads[n.Note.Mark] = append(leads[n.Note.Mark], person)
 				}
