@@ -158,7 +158,9 @@ func (g *Graph) Leads(id identity.PersonID, team TeamID) bool { return len(g.lea
 
 // LostWithTeam reports whether a person has had grants of a team's here, and all have ended because the whole team was taken out.
 func (g *Graph) LostWithTeam(id identity.PersonID, team TeamID) (lost bool) {
-	isOut := func(c *cut) bool { return c.record.isTeamsOwn() && len(c.record.Keep()) == 0 && (c.target.via == nil || !c.target.via.leads(c.target)) }
+	isOut := func(c *cut) bool {
+		return c.record.isTeamsOwn() && len(c.record.Keep()) == 0 && (c.target.via == nil || !c.target.via.leads(c.target))
+	}
 	for _, x := range g.grantsTo(Audience{Person: id}) {
 		if x.record.Team() != team {
 			continue

@@ -127,7 +127,7 @@ func (j *importJob) plan() {
 		switch same := slices.IndexFunc(invited[name], func(old invitations.Invitation) bool { return sameTeams(old.Teams, joins) }); {
 		case len(listed[name]) >= rows[name]:
 			j.out[i].Before, j.out[i].Problem = schema.BeforeListed, j.lacks(listed[name], r)
-		case same >= 0:
+		case same >= 0 && len(listed[name]) == 0: // Or else it could be the other namesake who has joined.
 			j.out[i].Before, j.earlier[i] = schema.BeforeInvited, invited[name][same]
 			invited[name] = slices.Delete(invited[name], same, same+1)
 		case len(listed[name]) > 0 || wasInvited:
