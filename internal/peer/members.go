@@ -36,13 +36,19 @@ func (p *Peer) wireMembers(files members.Files) error {
 	}
 	*p.enforcer = members.Enforcer{
 		Device: p.device, Mesh: p.mesh, Node: p.node, Life: p.life, Ledger: p.ledger, Due: p.enforcer.Due,
-		Hosted: func() []authority.SpaceID { return p.home.Settings.Get().Hosted }, IsListedAgain: p.Members.IsListedAgain,
+		Hosted: p.hostedAndKept, IsListedAgain: p.Members.IsListedAgain,
 	}
 	p.Access.Lifts, p.Spaces.MemberList = p.Members.Lifts, p.Members.Joined
 	p.Joining.OwnListing, p.Joining.Vouches = p.Members.OwnListing, p.Members.Vouches
 	p.Invitations.Enlist, p.Invitations.Welcomed = p.Members.Enlist, p.Members.Welcomed
 	p.Operator.Hosting = p.Hosting
 	return p.Members.Resume()
+}
+
+func (p *Peer) hostedAndKept() []authority.SpaceID {
+	settings := p.home.Settings.Get()
+	dropped := settings.DroppedIDs()
+	return slices.DeleteFunc(slices.Clone(settings.Hosted), func(space authority.SpaceID) bool { return dropped[space] })
 }
 
 func (p *Peer) runMembers() {
@@ -211,10 +217,10 @@ func (c Combined) lackingSpaces(ctx context.Context, team authority.SpaceID, w s
 		return nil
 	}
 	if c.awaitMail(ctx); c.Teams.IsInOtherSpaces(team) {
-		return schema.Errorf(schema.CodeTimeout, "that is done in the team's spaces that this device has, but another lead has it in a space that you are not in").
-			WithHint("that lead's device does the same there once it is online")
+		return schema.Errorf(schema.CodeTimeout, "that is done in the team's spaces that this device has, but the team is also in a space that you are not in").
+			WithHint("another lead's device does the same there once it is online; if it has no lead left, tell that space's admin")
 	}
-	if len(c.unreachedIn(ctx, c.Peer)) == 0 && c.Joining.CountNotices() == 0 && !c.device.Chain().IsConfined() {
+	if len(c.unreachedIn(ctx, c.Peer)) == 0 && c.Joining.CountNotices() == 0 && !c.isUntold() && !c.device.Chain().IsConfined() {
 		return nil
 	}
 	return schema.Errorf(schema.CodeTimeout, "that is done in the team's spaces that this device has, but it lacks some of your spaces").

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/tools/slow"
 	"harborline/tools/testnet"
@@ -146,15 +147,20 @@ func TestImportingAgainMakesNoSecondLink(t *testing.T) {
 }
 
 func TestASpareOrUsedLinkListsNobody(t *testing.T) {
-	for _, after := range []string{"a suspension", "a restore"} {
+	for _, after := range []string{"a suspension", "leaving the team", "a restore"} {
 		testnet.RunVirtual(t, after, func(t *testing.T) {
 			ctx, c := t.Context(), newCooperative(t)
-			invite := func() client.NewMember { return must(c.kim.AddMember(ctx, client.NewMemberRequest{Name: "Bo Li"}))(t) }
+			must(c.kim.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+			invite := func() client.NewMember {
+				return must(c.kim.AddMember(ctx, client.NewMemberRequest{Name: "Bo Li", Teams: []string{"desk"}}))(t)
+			}
 			link, spare := invite().Link, invite().Link
 			putBack := snapshotHome(t, c.kim)
 			bo := c.accept("Bo", link)
 			if time.Sleep(15 * time.Second); after == "a suspension" {
 				must(c.suspend(bo))(t)
+			} else if after == "leaving the team" {
+				must(c.kim.RemoveFromTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: bo.Self.Person}))(t)
 			} else {
 				putBack()
 				spare = link
@@ -498,5 +504,167 @@ func TestAMemberWhoWasListedAgainLeadsTheirOwnTeam(t *testing.T) {
 		must(sam.AddToTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: tom.Self.Card}))(t)
 		must(sam.GrantTeam(ctx, client.TeamGrantRequest{Team: "desk", Scope: "paper", Level: client.Write}))(t)
 		awaitAccess(t, tom, "paper", true)
+	})
+}
+
+func TestALeadWhomTheOtherOwnersReplaceLosesTheTeamsSpaces(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, hosts := t.Context(), testnet.Community(t, 3)
+		leesKey, miasKey := identity.NewRecovery(), identity.NewRecovery()
+		ana, lee, mia := testnet.Device(t, "Ana", hosts...), deviceOf(t, leesKey, hosts), deviceOf(t, miasKey, hosts)
+		befriend(t, lee, ana)
+		befriend(t, mia, lee)
+		newSpace(t, ana, "paper")
+		must(lee.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+		must(lee.AddToTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: mia.Self.Card}))(t)
+		must(lee.ProposeOwners(ctx, client.OwnersRequest{Space: "desk", Trustees: &client.Quorum{People: []string{mia.Self.Card}, Need: 1}, Recovery: leesKey.Secret()}))(t)
+		must(ana.GrantTeam(ctx, client.TeamGrantRequest{Team: must(lee.Teams(ctx))(t)[0].Card, Scope: "paper", Level: client.Read}))(t)
+		awaitAccess(t, mia, "paper", true)
+		time.Sleep(time.Minute)
+		lee.Stop()
+		ana.Stop()
+
+		_, err := mia.ProposeOwners(ctx, client.OwnersRequest{Space: "desk", Add: []string{mia.Self.Card}, Remove: []string{lee.Self.Person}, Recovery: miasKey.Secret()})
+		if wantCode(t, err, client.CodeTimeout); !strings.Contains(err.Error(), "not yet in paper") {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
+		mia.Stop()
+		question(t, ana.Start(), client.QuestionWarning)
+		if allows(t, ana, lee, "paper") || !allows(t, ana, mia, "paper") {
+			t.Error("the lead alone should be out")
+		}
+	})
+}
+
+func TestKeepersAreAskedAboutAListingAndAProposalThatCrossedTheirChange(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, c := t.Context(), newCooperative(t)
+		mo, ned := c.fourKeepers()
+		sam, nia := c.member("Sam"), testnet.Device(t, "Nia", c.hosts...)
+		_, err := mo.Suspend(ctx, client.SuspendRequest{Who: sam.Self.Person})
+		wantCode(t, err, client.CodeTimeout)
+		question(t, c.lee, client.QuestionSuspend)
+		time.Sleep(time.Minute)
+		apart([]*testnet.Peer{c.hosts[0], c.kim, nia}, []*testnet.Peer{c.hosts[1], c.hosts[2], c.lee, mo, ned}, func() {
+			must(nia.JoinWith(ctx, client.JoinRequest{Link: must(c.kim.AddMember(ctx, client.NewMemberRequest{Name: "Nia"}))(t).Link, Timeout: client.Duration(testnet.Patience)}))(t)
+		}, func() { c.changeKeepers(mo, c.lee, c.lee, mo, ned) }, c.hosts[0], nia)
+		question(t, nia, client.QuestionWarning)
+		time.Sleep(3 * time.Minute)
+		must(c.lee.AnswerMembers(ctx, client.MemberAnswer{ID: question(t, c.lee, client.QuestionList).ID, Accept: true}))(t)
+		if time.Sleep(time.Minute); len(must(nia.Members(ctx, client.MemberSearch{Name: "Nia"}))(t).Members) != 1 {
+			t.Error("she is not listed")
+		}
+		_, err = c.lee.AnswerMembers(ctx, client.MemberAnswer{ID: question(t, c.lee, client.QuestionSuspend).ID, Accept: true})
+		wantCode(t, err, client.CodeTimeout)
+		must(mo.AnswerMembers(ctx, client.MemberAnswer{ID: question(t, mo, client.QuestionSuspend).ID, Accept: true}))(t)
+	})
+}
+
+func TestARestoredHostVouchesForNoLead(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, hosts := t.Context(), testnet.Community(t, 1)
+		p := &partners{t: t, hosts: hosts, ana: testnet.Device(t, "Ana", hosts...), pat: testnet.Device(t, "Pat", hosts...)}
+		must(p.pat.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+		lou := p.add(p.pat, "Lou", true)
+		card := must(p.pat.Teams(ctx))(t)[0].Card
+		newSpace(t, p.ana, "paper")
+		lou.Stop()
+		putBack := snapshotHome(t, hosts[0])
+		time.Sleep(time.Minute)
+		must(p.pat.RemoveFromTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: lou.Self.Person}))(t)
+		p.pat.Stop()
+		putBack()
+		time.Sleep(time.Minute)
+		if _, err := p.ana.GrantTeam(ctx, client.TeamGrantRequest{Team: card, Scope: "paper", Level: client.Read}); err == nil {
+			t.Error("the host was believed")
+		}
+	})
+}
+
+func TestADeletedSpaceFailsNoSuspensionAndARenamedTeamCanBeRevoked(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, c := t.Context(), newCooperative(t)
+		tom := c.member("Tom")
+		newSpace(t, tom, "old")
+		letIn(t, tom, c.lee, "old", client.Write)
+		must(tom.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "old"}))(t)
+		time.Sleep(time.Minute)
+		if done := must(c.suspend(tom))(t); len(done.Left) > 0 {
+			t.Errorf("what is left: %q", done.Left)
+		}
+
+		newSpace(t, c.kim, "paper")
+		must(c.kim.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+		must(c.kim.GrantTeam(ctx, client.TeamGrantRequest{Team: "desk", Scope: "paper", Level: client.Write}))(t)
+		must(c.kim.Rename(ctx, "desk", "metro"))(t)
+		must(c.kim.RevokeTeam(ctx, client.TeamGrantRequest{Team: "metro", Scope: "paper"}))(t)
+	})
+}
+
+func TestADeviceThatWasJustLinkedIsNotSureOfTheSpacesUntilItIsTold(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, hosts := t.Context(), testnet.Community(t, 3)
+		ana, sam, laptop := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Sam", hosts...), testnet.New(t, peer.InitOptions{})
+		newSpace(t, ana, "probe")
+		ana.Share(sam, "probe", client.Read)
+		time.Sleep(time.Minute)
+		laptop.SetHome(t.TempDir() + "/home")
+		for _, host := range hosts {
+			host.Stop()
+		}
+		linked := must(ana.LinkDevice(ctx, client.LinkDeviceRequest{Request: must(peer.RequestLink(laptop.Config.Home))(t).String(), Name: "laptop"}))(t)
+		must(peer.FinishLink(laptop.Config.Home, linked.Answer, ""))(t)
+		ana.Stop()
+		for _, host := range hosts {
+			host.Start()
+		}
+		for range 2 {
+			laptop.Start()
+			if time.Sleep(time.Minute); len(must(laptop.Sees(ctx, sam.Self.Person))(t).Unsure) == 0 {
+				t.Error("the laptop is sure")
+			}
+			_, err := laptop.Offboard(ctx, client.OffboardRequest{Who: sam.Self.Person, OnlyMine: true})
+			wantCode(t, err, client.CodeTimeout)
+			laptop.Stop()
+		}
+		ana.Start()
+		laptop.Start()
+		until(t, "the laptop to be told", func() bool {
+			sight := must(laptop.Sees(ctx, sam.Self.Person))(t)
+			return len(sight.Scopes) == 1 && len(sight.Unsure) == 0
+		})
+	})
+}
+
+func TestASpaceWhoseLastLeadHasLeftKeepsARemovalPendingUntilTheTeamIsOut(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ctx, hosts := t.Context(), testnet.Community(t, 3)
+		p := &partners{t: t, hosts: hosts, ana: testnet.Device(t, "Ana", hosts...), pat: testnet.Device(t, "Pat", hosts...)}
+		newSpace(t, p.ana, "paper")
+		must(p.pat.CreateTeam(ctx, client.TeamRequest{Name: "desk"}))(t)
+		lee, sam, bo := p.add(p.pat, "Lee", true), p.add(p.pat, "Sam", false), p.add(p.pat, "Bo", false)
+		befriend(t, lee, p.ana)
+		befriend(t, bo, lee)
+		p.grant("paper")
+		awaitAccess(t, bo, "paper", true)
+		sam.Stop()
+		time.Sleep(time.Minute)
+		for _, notice := range must(p.pat.Notices(ctx))(t) {
+			if err := p.pat.DeclineNotice(ctx, notice.ID); err != nil {
+				t.Fatal(err)
+			}
+		}
+		remove := func(person *testnet.Peer) error {
+			_, err := p.pat.RemoveFromTeam(ctx, client.TeamMemberRequest{Team: "desk", Who: person.Self.Person})
+			time.Sleep(time.Minute)
+			return err
+		}
+		wantCode(t, remove(lee), client.CodeTimeout)
+		wantCode(t, remove(sam), client.CodeTimeout)
+		must(p.ana.RevokeTeam(ctx, client.TeamGrantRequest{Team: "desk", Scope: "paper"}))(t)
+		if time.Sleep(time.Minute); remove(sam) != nil {
+			t.Error("it is still pending")
+		}
 	})
 }
