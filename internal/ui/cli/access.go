@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/base/endtime"
 )
 
 type grantCmd struct {
@@ -46,7 +47,7 @@ func (g grantCmd) show(e *env, granted client.Granted) error {
 	return e.result(granted, func() {
 		e.say("Granted %s on %s%s.", g.Level, g.Scope, when(granted.Level != g.Level, "; their level is still "+string(granted.Level)))
 		if until := granted.Until; !until.IsZero() {
-			e.say("It ends at %s, and with it the access of anyone whom they invite.", endTime(until))
+			e.say("It ends at %s, and with it the access of anyone whom they invite.", endtime.Format(until))
 		}
 		e.confirmation(granted.Confirmation)
 		if g.Level != client.Hold {

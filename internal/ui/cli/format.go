@@ -30,14 +30,6 @@ func timestamp(t time.Time) string {
 	return t.Local().Format("2006-01-02 15:04")
 }
 
-// endTime is the timestamp of an end. The midnight that ends a last day goes by that day.
-func endTime(t time.Time) string {
-	if last := t.Add(-time.Nanosecond).Local(); last.Day() != t.Local().Day() {
-		return last.Format("2006-01-02") + " 24:00"
-	}
-	return timestamp(t)
-}
-
 func ago(t time.Time) string {
 	if t.IsZero() {
 		return "never"

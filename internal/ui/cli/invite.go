@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/base/endtime"
 	"harborline/internal/base/qr"
 )
 
@@ -126,7 +127,7 @@ func invitationRow(i client.Invitation) []string {
 		when(i.Name+i.Person != "", cmp.Or(when(i.Received, "from "), "for ")+cmp.Or(i.Name, i.Person)),
 		when(i.Paused, "paused"),
 		when(i.State == client.InvitationOpen, "until "+timestamp(i.Expires)),
-		when(i.State == client.InvitationOpen && !i.Until.IsZero(), "access ends "+endTime(i.Until)),
+		when(i.State == client.InvitationOpen && !i.Until.IsZero(), "access ends "+endtime.Format(i.Until)),
 	)}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harborline/client"
+	"harborline/internal/base/endtime"
 )
 
 type shareCmd struct {
@@ -36,7 +37,7 @@ func (s shareCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 func untilText(share client.Share) string {
-	return when(!share.Until.IsZero(), " until "+endTime(share.Until))
+	return when(!share.Until.IsZero(), " until "+endtime.Format(share.Until))
 }
 
 type unshareCmd struct {

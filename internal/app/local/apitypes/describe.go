@@ -7,6 +7,7 @@ import (
 	"harborline/internal/app/local/visible"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/base/endtime"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/replicate"
@@ -19,7 +20,7 @@ func Words(names schema.Names) authority.Names {
 		Person: func(id identity.PersonID) string { return names.Of(id.String()) },
 		Scope:  func(id authority.ScopeID) string { return names.Of(Audience(id)) },
 		Team:   func(id authority.TeamID) string { return names.Of(id.String()) },
-		Date:   func(d authority.EndDate) string { return Date(d).Format("2006-01-02 15:04 MST") },
+		Date:   func(d authority.EndDate) string { return endtime.Format(Date(d)) + Date(d).Format(" MST") },
 	}
 }
 

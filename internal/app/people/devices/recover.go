@@ -21,6 +21,7 @@ import (
 	"harborline/internal/app/spaces/dial"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
@@ -142,7 +143,7 @@ func (s *Service) recoveredSpaces(here []authority.SpaceID) []schema.RecoveredSp
 		state := status.Freshness.State
 		arrived := status.Membership == authority.Member && (state.Current() || slices.Contains(here, space) && !state.InProgress())
 		spaces = append(spaces, schema.RecoveredSpace{
-			Space: id, Name: s.Catalog.ScopeNames(space)[space.Root()], Arrived: arrived, Locked: arrived && !s.Catalog.KnowsNames(space),
+			Space: id, Name: s.Catalog.ScopeNames(space)[space.Root()], Arrived: arrived, Locked: arrived && s.lacksKeys(space),
 		})
 	}
 	slices.SortFunc(spaces, func(a, b schema.RecoveredSpace) int {
@@ -255,4 +256,10 @@ func (s *Service) SetPassphrase(_ context.Context, req schema.PassphraseRequest)
 		s.Restart.Ring()
 	}
 	return nil
+}
+
+// lacksKeys reports whether a name or a document of a space is locked.
+func (s *Service) lacksKeys(space authority.SpaceID) bool {
+	return !s.Catalog.KnowsNames(space) ||
+		slices.ContainsFunc(s.Catalog.ReadableScopes(space), func(id authority.ScopeID) bool { return s.Vault.Locked(vault.Scope{Space: space, ID: id}) > 0 })
 }

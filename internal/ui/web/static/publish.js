@@ -55,6 +55,9 @@ function showPreview(doc, until) {
   });
 }
 
+/** @returns {(Node | string)[]} */
+const waitingWords = () => [h('strong', 'Waiting to go public. '), 'No host has confirmed the latest copy yet. It goes out by itself unless you withdraw it, and any earlier copy is still public.'];
+
 /** Says, for as long as it is so, that a document has a public copy. */
 export function publicBanner(signal, doc) {
   const el = h('');
@@ -65,7 +68,7 @@ export function publicBanner(signal, doc) {
     gap: 500,
     load: () => call('publication', ref(doc)).catch((error) => (error.code === 'not_found' ? null : Promise.reject(error))),
     draw: (p) => fill(el, p && banner('note',
-      [h('strong', 'Public. '), isPublic ? 'Anyone with the link can read this.' : ['Anyone with the link can read a copy of this', p.path && [', as ', named(p.path)], '. Edits stay private until it is published again. Deleting this takes the copy down.']],
+      p.state === 'pending' || p.state === 'local' ? waitingWords() : [h('strong', 'Public. '), isPublic ? 'Anyone with the link can read this.' : ['Anyone with the link can read a copy of this', p.path && [', as ', named(p.path)], '. Edits stay private until it is published again. Deleting this takes the copy down.']],
       button('Public link', () => showLink(p, signal)),
       mayPublish(p.scope) && button('Withdraw', () => withdraw(p, signal)))),
     failed: () => {}, // the page around it reports that
