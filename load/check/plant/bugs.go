@@ -143,6 +143,6 @@ var bugs = []bug{
 		{history + "support.go", "Speaks() bool {\n", "Speaks() bool {\nif e.Kind == item.Version {\nreturn true\n}\n"},
 	}},
 	{"get-ignores-the-version", check.IntactContent, []edit{
-		{"internal/ui/api/documents.go", `c.peer.Documents.Get(c.doc(), c.query.Get("version"))`, `c.peer.Documents.Get(c.doc(), "")`},
+		{"internal/ui/api/documents.go", `get(c.doc(), c.query.Get("version"))`, `get(c.doc(), "")`},
 	}},
 }
