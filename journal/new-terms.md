@@ -27,6 +27,7 @@ Invitees that the replacement had seen are listed, as before, and do not hang on
 ## What is left
 
 - If the new grant is killed by a cut that had not seen it, such as its signer's removal, the replacement is late. Where it is not void, its holder is out and shows in the review of late cuts. Until an admin agrees to it or removes her, what she signs by the old grant stands.
+- New terms do not put someone beyond a removed admin's reach, as a fresh grant does. A late cut of the old grant ends the new one too. With hosts that cut is void, and without them it stands until a review.
 - An admin who is lowered to a writer who may invite loses her crossing removals, even of her own invitees. A remove by an admin's grant reaches other people's invitees too, and she could claim any past.
 
 ## Checks

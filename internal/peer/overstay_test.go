@@ -40,9 +40,16 @@ func testWithoutHostsAColleagueSendsAnInviteeNothingAfterTheLastDay(t *testing.T
 		t.Errorf("after the last day: %+v", who)
 	}
 
-	// Ben still takes what Yan sends, which shows that the two have met.
+	// Yan can hear of the last day only from Ben, which shows that the two have met.
 	yan.Start().Write("desk:draft", "from Yan", client.Local)
-	ben.AwaitText("desk:draft", "from Yan")
+	until(t, "Yan to hear of the last day", func() bool {
+		answer, err := yan.Can(ctx, yan.Self.Card, client.Read, "desk")
+		return err == nil && !answer.Allowed
+	})
+	time.Sleep(time.Minute)
+	if _, err := ben.ReadAll(ctx, testnet.Doc("desk:draft"), ""); err == nil {
+		t.Error("the colleague shows what the invitee wrote after the last day")
+	}
 	if _, err := yan.ReadAll(ctx, testnet.Doc("desk:after"), ""); err == nil {
 		t.Error("the invitee reads what was written after the last day")
 	}
