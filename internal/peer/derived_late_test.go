@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -27,7 +28,7 @@ func TestALateRedactionReachesEachTextThatWasMadeMeanwhile(t *testing.T) {
 
 func TestALateRedactionPastWhatIsReadOfAFileReachesThemToo(t *testing.T) {
 	slow.Test(t)
-	rows := strings.Repeat(strings.Repeat("-", 1023)+"\n", merge.MaxText>>10)
+	rows := strings.Repeat(strings.Repeat("x", 1023)+"\n", merge.MaxText>>10)
 	long := fileKind{".csv", func(t *testing.T, first, second, more string) string {
 		return "who,what\n" + rows + fileKinds[1].make(t, first, second, more)
 	}}
@@ -59,8 +60,8 @@ func testALateRedaction(t *testing.T, kind fileKind, readable bool) {
 		},
 	}
 	each := func(do func(route, edit, name string)) {
-		for route := range routes {
-			for edit := range edits {
+		for _, route := range slices.Sorted(maps.Keys(routes)) {
+			for _, edit := range slices.Sorted(maps.Keys(edits)) {
 				do(route, edit, fmt.Sprint(route, "-", edit, kind.ext))
 			}
 		}
@@ -84,6 +85,8 @@ func testALateRedaction(t *testing.T, kind fileKind, readable bool) {
 			t.Errorf("%s has become %q: %v", name, got, err)
 		} else if edit == "cut" && err == nil && strings.Contains(wordsOfFile(t, got), sourceName) {
 			t.Errorf("%s still has the name", name)
+		} else if err != nil && client.CodeOf(err) != client.CodeNotFound {
+			t.Errorf("%s: %v", name, err)
 		}
 	})
 	for line := range strings.SplitSeq(wordsFor(t, dan, "wide"), versionEnd) {
@@ -91,15 +94,19 @@ func testALateRedaction(t *testing.T, kind fileKind, readable bool) {
 			t.Errorf("Dan reads the name in the history of %.20s", line)
 		}
 	}
-	for _, held := range must(c.ana.SetAside(ctx, "wide"))(t) { // A writer's decision stands.
-		if held.Path == "move-cut"+kind.ext {
-			must(c.ana.Accept(ctx, client.Doc{Scope: held.Scope, Resource: held.Resource}, held.Version, yes))(t)
-			c.ben.Stop()
-			c.ben.Start()
-			time.Sleep(time.Minute)
-			dan.AwaitText("wide:"+held.Path, named)
-		}
+	waiting := must(c.ana.SetAside(ctx, "wide"))(t)
+	at := slices.IndexFunc(waiting, func(v client.Version) bool { return v.Path == "move-cut"+kind.ext })
+	if isBlanked := kind.ext == ".md"; isBlanked != (at < 0) {
+		t.Fatalf("%+v wait for review", waiting)
+	} else if isBlanked {
+		return
 	}
+	held := waiting[at] // A writer's decision stands.
+	must(c.ana.Accept(ctx, client.Doc{Scope: held.Scope, Resource: held.Resource}, held.Version, yes))(t)
+	c.ben.Stop()
+	c.ben.Start()
+	time.Sleep(time.Minute)
+	dan.AwaitText("wide:"+held.Path, named)
 }
 
 func TestOfflineWorkStaysOutOfTheOldPlaceThoughTheGroupHasAReaderFromOutside(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -78,7 +79,7 @@ func TestAPutOfAnOldDownloadIsAskedAbout(t *testing.T) {
 				must(c.ana.Move(ctx, testnet.Doc(from), testnet.Doc(to), client.WriteOptions{}))(t)
 				return to
 			}
-			for event, after := range map[string]func(doc, first string) (now, putAs string){
+			events := map[string]func(doc, first string) (now, putAs string){
 				"cut": func(doc, _ string) (string, string) { return doc, doc },
 				"erased": func(doc, first string) (string, string) {
 					must(c.ana.Erase(ctx, eraseOf(doc, first)))(t)
@@ -91,7 +92,8 @@ func TestAPutOfAnOldDownloadIsAskedAbout(t *testing.T) {
 				},
 				"replaced":        func(doc, _ string) (string, string) { return doc, doc },
 				"saved-elsewhere": func(doc, _ string) (string, string) { return doc, "news:drafts/" + testnet.Doc(doc).Path },
-			} {
+			}
+			for _, event := range slices.Sorted(maps.Keys(events)) {
 				doc := "news:" + event + kind.ext
 				first := c.ana.Write(doc, named, client.Saved).Version
 				c.ben.AwaitText(doc, named)
@@ -100,7 +102,7 @@ func TestAPutOfAnOldDownloadIsAskedAbout(t *testing.T) {
 					must(c.ana.Remove(ctx, testnet.Doc(doc), client.WriteOptions{}))(t)
 				}
 				c.ana.Write(doc, cut, client.Saved)
-				now, putAs := after(doc, first)
+				now, putAs := events[event](doc, first)
 				time.Sleep(time.Minute)
 				c.ben.AwaitText(now, cut)
 				_, err := c.ben.Put(ctx, testnet.Doc(putAs), strings.NewReader(kind.make(t, sourceName, otherName, "Soon.")), client.WriteOptions{Consent: client.Consent{Confirmed: true}})
@@ -111,7 +113,7 @@ func TestAPutOfAnOldDownloadIsAskedAbout(t *testing.T) {
 				if now == putAs { // A new download does not excuse the old file.
 					wantCode(t, errorOf(c.ben.Put(ctx, testnet.Doc(now), strings.NewReader(named), client.WriteOptions{})), client.CodeHeld)
 				}
-				for _, more := range []string{"soon", "later", "soon"} { // Neither an edit of a new download is asked about, nor his own change of mind.
+				for _, more := range []string{"soon", "later", "soon", "Soon.", "Later.", "Soon."} { // Neither an edit of a new download is asked about, nor his own change of mind.
 					c.ben.Write(now, kind.make(t, "[...]", otherName, more), client.Saved)
 				}
 				must(c.ben.Put(ctx, testnet.Doc(now), strings.NewReader(named), client.WriteOptions{BringBack: true}))(t)
