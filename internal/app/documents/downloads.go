@@ -118,13 +118,15 @@ func (u *upload) askAgain(ctx context.Context, before vault.Trail, kept map[item
 func (u *upload) askAboutDeleted(ctx context.Context, end, over vault.Entry) (*revival.Question, error) {
 	if end.Author == u.Device.ID() {
 		return nil, nil
-	} else if err := u.read(); err != nil || over.Version != (item.ID{}) && !over.Deleted && u.Settler().AddedNames(ctx, u.head, over) == merge.NoName {
+	} else if err := u.read(); err != nil {
 		return nil, err
 	}
 	last, err := u.lastText(vault.Doc{Scope: end.Scope, Resource: end.Resource})
 	if vault.Unknown(err) {
 		return nil, err
-	} else if err == nil && u.Settler().IsLike(ctx, u.head, last) {
+	}
+	isFree := over.Version == item.ID{} || over.Deleted
+	if err == nil && u.Settler().IsLike(ctx, u.head, last) && (isFree || u.Settler().HasNameLostFrom(ctx, u.head, last, over)) {
 		return &revival.Question{Reason: revival.Gone}, nil
 	}
 	return nil, nil

@@ -48,3 +48,10 @@ func (s Settler) IsLike(ctx context.Context, file []byte, version vault.Entry) b
 	runs := merge.RunsOf(now)
 	return 2*runs.Shared(merge.RunsOf(text)) > len(runs)
 }
+
+// HasNameLostFrom reports whether a file has a name of one version that another lacks.
+func (s Settler) HasNameLostFrom(ctx context.Context, file []byte, had, lacks vault.Entry) bool {
+	text, before, _ := s.wordsOfBoth(ctx, file, had)
+	_, now, _ := s.wordsOfBoth(ctx, file, lacks)
+	return merge.NamesCutOf(before, now).ExposureIn(text) != merge.NoName
+}
