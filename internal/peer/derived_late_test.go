@@ -81,11 +81,12 @@ func testALateRedaction(t *testing.T, kind fileKind, readable bool) {
 	time.Sleep(2 * time.Minute)
 	each(func(_, edit, name string) {
 		got, err := readers[name].ReadAll(ctx, testnet.Doc(places[name]), "")
-		if edit == "ordinary" && string(got) != named {
+		switch {
+		case edit == "ordinary" && string(got) != named:
 			t.Errorf("%s has become %q: %v", name, got, err)
-		} else if edit == "cut" && err == nil && strings.Contains(wordsOfFile(t, got), sourceName) {
+		case edit == "cut" && err == nil && strings.Contains(wordsOfFile(t, got), sourceName):
 			t.Errorf("%s still has the name", name)
-		} else if err != nil && client.CodeOf(err) != client.CodeNotFound {
+		case err != nil && client.CodeOf(err) != client.CodeNotFound:
 			t.Errorf("%s: %v", name, err)
 		}
 	})
