@@ -26,6 +26,9 @@ Once a test has failed, hundreds of runs of it alone, 25 to 60 at once on 8 core
 | `TestAnEditWhoseMoveCrossedAnErasureWaitsForReview` | 1 of 2,100 | Not found. The moved copy was deleted, and nothing was kept for review | None. It is a known issue |
 | `TestAFileOfTheSameSizeIsNotTakenForTheCopyOfAnErasedText` | Seen once in CI, and in none of about 370 | Not found | None. It is a known issue |
 | `TestAFaxIsDrawnInTheSandbox` | Seen once in CI | It passed the parser's limit of 60 s, on cores that it shared with a package of ten minutes | That package has a stage of its own, and this one is in a stage that runs one at a time |
+| `TestAHeldStoryShowsInListsAndInItsWritersInbox` | Seen once, on crowded cores | The product's, by reading. The page rested 50 times as long as its last request had taken | It rests 5 s at most |
+| `TestEveryChangeThatColleaguesBuiltOnALateEditIsInTheCurrentText` | 24 of 24 under the race detector, 12 at once on 4 cores; none of 40 without it | It needs 12 s of CPU under the detector, and waits 30 s | None |
+| `TestAClashAmongPeopleWhoTypeOnMakesOneCopy`, `TestAParagraphThatIsCutAndPasted…`, and the planted bug `thinning-takes-the-last-save` | Once each, with four runnable threads to a core | Not traced. All three go by the real clock | None |
 
 ## What was not done
 

@@ -52,6 +52,7 @@ export function questionBanners(el, signal, doc) {
 
 const shortestGap = 1000;
 const restFactor = 50; // The peer rests this many times as long as it took to answer.
+const longestRest = 5000; // One slow answer must not leave the inbox out of date for minutes.
 
 /** @returns {Question[]} one for each document that the user may write in, and that is kept from new readers */
 const holds = () => [...Map.groupBy(/** @type {Question[]} */ (store.holds ?? []).filter((q) => may('write', q.scope)), (q) => q.resource).values()].map(([first]) => first);
@@ -68,7 +69,7 @@ export function followHolds() {
   const paced = coalesced(async () => {
     const began = performance.now();
     await load();
-    await sleep(restFactor * (performance.now() - began));
+    await sleep(Math.min(longestRest, restFactor * (performance.now() - began)));
   }, shortestGap);
   listen(undefined, (/** @type {{ kind: string }} */ event) => {
     if (event.kind === 'erased' || event.kind === 'scope_lost') update({ holds: [] });

@@ -1,0 +1,27 @@
+# What became of the bugs that were listed for 0.8.0
+
+The IDs are those of the list that models made of 0.7.0 with the first of 0.8.0's fixes. Each fix has an entry in `bugs/`, which names its test. A row that is not here is open, and no fix has been tried.
+
+| Section | Fixed | Fixed in part | Fixed before the list was checked |
+|---|---|---|---|
+| Access | A1-A7, A9, A23 (no Go test) | A8: only where there is a list of members | |
+| Saved work | W1, W2 | | |
+| Teams | T1-T19, T24-T27, T32, T33 | T23, T31, T34 | T21, T22, T28, T29, by their tests |
+| Redaction | R2-R7, R19, R20 | R1, R8, R9, R15 | R10, R11, R16, by their tests |
+| Merging | M1-M6 | M7, M9 | |
+| Folders | F1-F6, F8 | | |
+| Views | V1-V3 | V4, V5 | |
+| CI | C1 | C2, C3, C4 | |
+
+## Leads for the open ones
+
+- **A10.** `experiments/unfinished/leavers-share.patch` has `ConfirmEnds` report that a guest still has the story. Its test fails, since `waiting` in `ui/api/write.go` drops every timeout, so no such report reaches a user.
+- **W4.** `TestOneEarlierVoteOutweighsTheOthers` pins the rule, as a guard against a clock that was reset. Hosts could show each other the dates at which they witnessed a write, and two witnesses could count as a majority.
+- **C3.** Not yet put back: the tests of redactions in rival copies, the record of causes in `NothingIsLostAndNothingReturns`, the parked peer's own events in `load/check/parked.go`, a time limit on the excuses of `sim/preview_test.go`, and a `seeNo` that watches for some time.
+
+## What the fixes broke
+
+Two testers (models) each had half an hour with the first fixes. They found 16 regressions, 10 of them of rank 1. All but one were mended, and their scripts then passed. Nobody has tried to break those mends.
+The one that stays follows from the rule for new terms: a change of owners also ends the lowered grant of someone whom the outgoing owner let in after the proposal.
+
+Most had one form. A guard that was widened to catch the next route also held or changed ordinary work, and its test had no such work in it.
