@@ -25,3 +25,16 @@ Two testers (models) each had half an hour with the first fixes. They found 16 r
 The one that stays follows from the rule for new terms: a change of owners also ends the lowered grant of someone whom the outgoing owner let in after the proposal.
 
 Most had one form. A guard that was widened to catch the next route also held or changed ordinary work, and its test had no such work in it.
+
+## What the fixes cost a write
+
+`harborline-bench --parts load,folder --blobs 5000 --edits 200` ran on 32 cores, before the fixes and after, in turn, three times each. The fixes were timed only together.
+
+| | Before | After |
+|---|---|---|
+| Write to delivered, median, in ms | 4.6, 3.3, 4.0 | 3.1, 3.5, 3.9 |
+| The same, 99th percentile | 72, 10, 18 | 9, 10, 35 |
+| A saved file in a synced folder, median, in ms | 43.4, 43.5, 43.8 | 42.3, 44.9, 44.6 |
+| Uploading 20,000 files, in s | 7.3, 6.8, 6.8 | 6.7, 6.9, 7.7 |
+
+No difference stands out from the runs' own spread. That load has no conflict copies, downloads, guests or last days, and the new checks do more with those.

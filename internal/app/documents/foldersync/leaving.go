@@ -171,6 +171,15 @@ func (f *folder) hasLostItsFile(resource item.ResourceID) bool {
 	return f.index.byResource[resource] == nil && (f.index.leaving(resource) != nil || f.moves().IsLeaving(resource))
 }
 
+// hasJustMoved reports whether this device's move has ended a document since the catalog was read. A move is open until then, so ask that first.
+func (f *folder) hasJustMoved(doc *listed) bool {
+	if doc == nil || f.index.byResource[doc.resource] != nil {
+		return false
+	}
+	now, err := f.vault().Stat(f.scope, doc.resource, item.ID{}) // A failure stops the pass from writing.
+	return err == nil && now.Action == document.MovedAway && now.Author == f.device()
+}
+
 func (x *index) leaving(resource item.ResourceID) *record {
 	return x.records[leaving][key(resource[:])]
 }

@@ -17,7 +17,7 @@ func (f *folder) recognise(u *upload) {
 	switch {
 	case f.rebase(u):
 	case was == nil:
-		if rival := f.catalog.holder(u.name); !f.isLeaving(rival) || f.isBack(u, rival) {
+		if rival := f.catalog.holder(u.name); !f.isLeaving(rival) && !f.hasJustMoved(rival) || f.isBack(u, rival) {
 			u.rival = rival
 		}
 		if u.rival != nil && f.index.byResource[u.rival.resource] == nil && !f.wentBackForgotten(u) {
