@@ -156,7 +156,7 @@ func (s *search) readAnyWayUp(ctx context.Context, stored []byte, t tilt, scanne
 		var pieces []pdf.Letter
 		for _, w := range words {
 			box := turnBack(w.Box, t.size, quarters)
-			if s.seen = append(s.seen, w.Word); w.Sure && utf8.RuneCountInString(w.Word) >= minPart {
+			if s.seen = append(s.seen, w.Word); w.Sure && utf8.RuneCountInString(w.Word) >= minSure {
 				s.sure = append(s.sure, t.back(box))
 			}
 			pieces = append(pieces, pdf.Letter{Text: w.Word, Box: box}, pdf.Letter{Text: " "})

@@ -38,6 +38,8 @@ const (
 	minEdges, maxEdges      = 100, 100_000
 	// It is at least minSlant degrees, and in rows of slantRow pixels the edges line up slantPeak times as well as in most directions.
 	minSlant, slantRow, slantPeak = 2, 4, 3
+	// A word of minSure letters that Tesseract is sure of counts as read. It makes shorter ones out of slanted ink.
+	minSure = 3
 	// maxSlants bounds the slanted directions in which a page is read.
 	maxSlants = 2
 	// maxReadings bounds how often a page is read again with what was found covered.
