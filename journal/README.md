@@ -187,6 +187,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [The baseline](baseline.md) | A fixed commit, with which later versions take turns |
 | [Climbing to 1,000 machines](scale.md) | Three faults of scale: placement, handshakes and adopting a large space |
 | [Runs on real links](real-links.md) | Faults that one machine hid, such as a dial that slept through a heal |
+| [A quarter of the network](quarter-network.md) | Where the time goes on 163 machines, at the peak rate and past it |
 | [Large and old spaces](large-spaces.md) | A newcomer's first document among 200,000 versions takes 0.1 s, against 8.5 or more |
 | [Faults that load runs showed](faults-under-load.md) | Wrongly current answers in a simulated burst went from 7 of 40 seeds to 0 of 60 |
 | [A second model of the rules, and fresh seeds](second-model.md) | It showed that one host with three devices could appoint another. Fresh seeds found seven more faults |

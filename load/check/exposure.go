@@ -13,6 +13,7 @@ import (
 // revocation under which nothing was sent counts as zero.
 type Exposure struct {
 	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
 	P99   float64 `json:"p99"`
 	Max   float64 `json:"max"`
 	Count int     `json:"count"`
@@ -60,7 +61,7 @@ func (e *exposures) percentiles() Exposure {
 		}
 		return float64(e.Micros[i]) / 1000
 	}
-	return Exposure{P50: at(50), P99: at(99), Max: at(100), Count: e.Cuts, Blobs: e.Blobs}
+	return Exposure{P50: at(50), P90: at(90), P99: at(99), Max: at(100), Count: e.Cuts, Blobs: e.Blobs}
 }
 
 // findIssues notes when each cut that a peer of this machine issued took effect there.

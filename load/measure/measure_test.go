@@ -35,6 +35,12 @@ func story() *plan.Plan {
 
 func analyse(t *testing.T, p *plan.Plan, outages []plan.Span, seen ...Observation) Set {
 	t.Helper()
+	set, _ := analyseAndTrace(t, p, outages, seen...)
+	return set
+}
+
+func analyseAndTrace(t *testing.T, p *plan.Plan, outages []plan.Span, seen ...Observation) (Set, Trace) {
+	t.Helper()
 	dir := t.TempDir()
 	log, err := NewLog(dir, true)
 	if err != nil {
@@ -46,11 +52,11 @@ func analyse(t *testing.T, p *plan.Plan, outages []plan.Span, seen ...Observatio
 	if err := log.Close(); err != nil {
 		t.Fatal(err)
 	}
-	set, _, err := Analyse(p, []plan.PeerID{author, reader, another}, outages, dir, Vitals{})
+	set, trace, err := Analyse(p, []plan.PeerID{author, reader, another}, outages, dir, Vitals{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return set
+	return set, trace
 }
 
 func expect(t *testing.T, set Set, name Name, want ...Value) {

@@ -40,6 +40,7 @@ func millis(d time.Duration) Number { return Number(d.Seconds() * 1000) }
 // Figure describes a distribution.
 type Figure struct {
 	P50   Number `json:"p50"`
+	P90   Number `json:"p90"`
 	P99   Number `json:"p99"`
 	Max   Number `json:"max"`
 	Count int    `json:"count"`
@@ -76,7 +77,7 @@ func describe(values []measure.Value, halvings int) Figure {
 	slices.Sort(values)
 	at := func(percent int) Number { return Number(values[(len(values)*percent+99)/100-1].Float()) }
 	onTime, _ := slices.BinarySearch(values, measure.Late)
-	f := Figure{P50: at(50), P99: at(99), Max: at(100), Count: len(values) << halvings, Late: (len(values) - onTime) << halvings}
+	f := Figure{P50: at(50), P90: at(90), P99: at(99), Max: at(100), Count: len(values) << halvings, Late: (len(values) - onTime) << halvings}
 	if halvings > 0 {
 		f.OneIn = 1 << halvings
 	}

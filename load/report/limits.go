@@ -7,6 +7,8 @@ const (
 	// Each machine's summary takes at most an equal share of allSummaries bytes, if that leaves minSummary for its measurements.
 	allSummaries = 60 << 20
 	minSummary   = 30_000
+	// minTrace is left for a trace whatever the share. packingSlack is what the parts may grow by when they are packed together.
+	minTrace, packingSlack = 2_000, 4_000
 	// All machines' traces together take maxTraces bytes, as if there were at least fewMachines.
 	maxTraces   = 16 << 20
 	fewMachines = 12

@@ -86,26 +86,27 @@ func (s *Summary) Total() (total worker.Counts) {
 	return total
 }
 
-// Encode returns the summary as gzipped JSON of at most MaxSummary bytes, and more for the evidence of the checks and its share of maxTraces.
-// To fit, it halves the sample of the trace, and of the longest series, as often as it takes.
+// Encode returns the summary as gzipped JSON, within the machine's share of allSummaries. To fit, it halves the sample of the trace,
+// and of the longest series, as often as it takes. The evidence for the checks is never cut, so only that can exceed the share.
 func (s Summary) Encode() ([]byte, error) {
 	s.Series = maps.Clone(s.Series)
 	trace, evidence := s.Trace, s.Check
+	packedEvidence, err := pack(evidence)
+	if err != nil {
+		return nil, err
+	}
+	room := allSummaries/max(s.Machines, 1) - len(packedEvidence) - packingSlack
 	for {
 		packed, err := pack(trace)
 		if err != nil {
 			return nil, err
 		}
-		if len(packed) <= maxTraces/max(s.Machines, fewMachines) {
+		if len(packed) <= max(min(maxTraces/max(s.Machines, fewMachines), room-minSummary), minTrace) {
+			room = min(max(room-len(packed), minSummary), MaxSummary)
 			break
 		}
 		trace = trace.Halve()
 	}
-	fixed, err := pack([]any{trace, evidence})
-	if err != nil {
-		return nil, err
-	}
-	room := min(max(allSummaries/max(s.Machines, 1)-len(fixed), minSummary), MaxSummary)
 	for s.Trace, s.Check = (measure.Trace{}), (check.Summary{}); ; {
 		packed, err := pack(s)
 		if err != nil {

@@ -23,7 +23,7 @@ const (
 )
 
 func figureTable(title string) table {
-	return table{{title, "p50", "p99", "max", "count", "late", "target"}}
+	return table{{title, "p50", "p90", "p99", "max", "count", "late", "target"}}
 }
 
 // addFigure adds a row, unless nothing was measured.
@@ -43,7 +43,7 @@ func (t *table) addFigure(name string, f Figure) {
 			target = f.Target.String() + " " + missed
 		}
 	}
-	*t = append(*t, []string{name, f.P50.String(), f.P99.String(), f.Max.String(), count, late, target})
+	*t = append(*t, []string{name, f.P50.String(), f.P90.String(), f.P99.String(), f.Max.String(), count, late, target})
 }
 
 // Title names the run.
@@ -89,7 +89,7 @@ func (r *Report) tables() []table {
 	other.addFigure("grant", r.Grant)
 	other.addFigure("revoke", r.Revoke)
 	other.addFigure(fmt.Sprintf("exposure, as delivered (%d blobs)", r.ExposedBlobs), r.Exposure)
-	other.addFigure(fmt.Sprintf("exposure, as sent (%d blobs)", r.Sent.Blobs), Figure{P50: Number(r.Sent.P50), P99: Number(r.Sent.P99), Max: Number(r.Sent.Max), Count: r.Sent.Count})
+	other.addFigure(fmt.Sprintf("exposure, as sent (%d blobs)", r.Sent.Blobs), Figure{P50: Number(r.Sent.P50), P90: Number(r.Sent.P90), P99: Number(r.Sent.P99), Max: Number(r.Sent.Max), Count: r.Sent.Count})
 	other.addFigure("cascade in force everywhere in reach", r.Spread)
 	other.addFigure("suspension on a space's hosts in reach", r.Suspended)
 	other.addFigure("import", r.Import)
