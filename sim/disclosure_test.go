@@ -57,7 +57,7 @@ func (w *world) disclosureOf(m protocol.Message) disclosure {
 		*protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Open, *protocol.Update, *protocol.SetMode, *protocol.Close,
 		*protocol.Renew, *protocol.Renewed, *protocol.RunKey, *protocol.Met, *protocol.AskWhen, *protocol.MadeWhen, *protocol.Clock, *protocol.FeedFrom, *protocol.Carry, *protocol.Load,
 		// ask, or answer about items that the receiver has named,
-		*protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Fetch, *protocol.Forward,
+		*protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Fetch, *protocol.Forward, *protocol.Unforward,
 		*protocol.NoBlobs, *protocol.Absent, *protocol.Receipt, *protocol.Dated, *protocol.Evidence,
 		// are for anyone,
 		*protocol.ReadPublic, *protocol.RawPublic,

@@ -184,6 +184,10 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		for _, id := range m.IDs {
 			sent(evSentForward, keyOf(id), nil)
 		}
+	case *protocol.Unforward:
+		for _, id := range m.IDs {
+			sent(evSentForward, keyOf(id), nil)
+		}
 	case *protocol.Evidence:
 		for _, id := range m.Dated.IDs {
 			sent(evSentDate, keyOf(id), nil)

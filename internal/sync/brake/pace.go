@@ -38,3 +38,19 @@ func (p *Pace) Sent(now time.Time, held bool, weight int, more bool) {
 		*p = Pace{}
 	}
 }
+
+// Hold is a Pace that follows its host's word. The zero value is held.
+type Hold struct {
+	Pace
+	released bool
+	// LookAt is when a version that is waiting may go, or zero.
+	LookAt time.Time
+}
+
+// Follow takes what the host says now.
+func (h *Hold) Follow(now time.Time, held bool) {
+	if !held && !h.released {
+		h.Release(now)
+	}
+	h.released = !held
+}

@@ -140,7 +140,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
 	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.Carry, *protocol.Load, *protocol.Clock, *protocol.Votes, *protocol.Dismiss:
 		return allow(v.membership(to) == authority.Member)
-	case *protocol.Forward:
+	case *protocol.Forward, *protocol.Unforward:
 		return allow(v.Graph != nil && v.Graph.IsRelay(to) && v.leased())
 	case *protocol.RunKey, *protocol.Motion, *protocol.Approval, *protocol.Election, *protocol.Met:
 		return allow(IsHost(v.Graph, to))

@@ -36,9 +36,11 @@ func TestARelayGetsOnlyDocumentsAndOnlyUnderALease(t *testing.T) {
 	lapsed := s.view()
 	lapsed.Lease = lease(false)
 	forward := &protocol.Forward{To: s.reporter.ID(), IDs: []item.ID{live.Item.ID}}
+	unforward := &protocol.Unforward{To: forward.To, IDs: forward.IDs}
 	s.expect(forward)
+	s.expect(unforward)
 	old := of(item.Version, 0)
-	carried := map[protocol.Message]gate.Verdict{live: gate.Wait, old: gate.Wait, forward: gate.Drop}
+	carried := map[protocol.Message]gate.Verdict{live: gate.Wait, old: gate.Wait, forward: gate.Drop, unforward: gate.Drop}
 	for m, unleased := range carried {
 		if with, without := gate.Decide(relay.ID(), s.view(), m), gate.Decide(relay.ID(), lapsed, m); with != gate.Send || without != unleased {
 			t.Errorf("%T: verdict %d with a lease, and %d without", m, with, without)

@@ -152,6 +152,8 @@ func (d *decoder) message(t tag) Message {
 		return &FeedFrom{Carrier: d.Key(), Failed: d.Key()}
 	case tagForward:
 		return &Forward{To: d.Key(), Priority: d.priority(), IDs: d.ids()}
+	case tagUnforward:
+		return &Unforward{To: d.Key(), IDs: d.ids()}
 	case tagAskWhen:
 		return &AskWhen{Made: d.Key(), Sent: clocks.ReadMoment(&d.Reader)}
 	case tagMadeWhen:

@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/base/collect"
 	"harborline/internal/identity"
+	"harborline/internal/sync/carry"
 	shared "harborline/internal/sync/feed"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/history"
@@ -26,8 +27,9 @@ type spaceFeed struct {
 	// repairs counts those that have gone in since repairsFrom.
 	repairs     int
 	repairsFrom time.Time
-	// lastLive is the serial of the latest entry that is of a new write.
-	lastLive uint64
+	// lastLive is the serial of the latest entry that is of a new write, which was added at lastLiveAt.
+	lastLive   uint64
+	lastLiveAt time.Time
 }
 
 // fedRepair are the flags of a listing in a feed that is not of a new write.
@@ -58,7 +60,7 @@ func (sf *spaceFeed) add(e *history.Entry, m protocol.Message, flags protocol.It
 		f.blobs = st.next
 	}
 	if flags&protocol.Live != 0 {
-		sf.lastLive = f.serial
+		sf.lastLive, sf.lastLiveAt = f.serial, s.n.now
 	}
 	sf.Append(f, f.size())
 }
@@ -119,8 +121,8 @@ type follower struct {
 	pieces map[*stream]int
 	// uncarried is the serial of the last entry that came while it had no carrier.
 	uncarried uint64
-	// skipped are versions that it has had another way since it fell behind.
-	skipped map[item.ID]bool
+	had       shared.Had
+	fetch     shared.Fetch
 	// markAt is when to send the next mark, or zero.
 	markAt time.Time
 }
@@ -148,10 +150,7 @@ func (fl *follower) extend() {
 		c.queue.dropPushes()
 		return
 	}
-	if fl.recover(); fl.cursor.Idle() {
-		fl.skipped = nil
-	}
-	if !fl.carried() {
+	if fl.recover(); !fl.carried() {
 		fl.uncarried = fl.channel.link.n.queuedItems
 	}
 	fl.channel.space.feed.Extend(&fl.cursor)
@@ -177,15 +176,6 @@ func (fl *follower) stop() {
 		s.feed.Stop(&fl.cursor)
 	}
 	fl.pieces = nil
-}
-
-// skip follows the other end's word that it has some items.
-func (fl *follower) skip(ids []item.ID) {
-	for _, id := range ids {
-		if !fl.cursor.Idle() && len(fl.skipped) < maxFeedEntries {
-			collect.Put(&fl.skipped, id, true)
-		}
-	}
 }
 
 // recover gives up on a follower that the feed has left behind. It finds what it has missed by comparing, or by its host's marks.
@@ -226,7 +216,7 @@ func (fl *follower) coming() iter.Seq[*fed] {
 func (fl *follower) concerns(f *fed) bool {
 	c := fl.channel
 	peer := c.link.peer
-	return !f.withdrawn() && (fl.skipped == nil || !fl.skipped[f.id()]) && c.link != f.cameOn && (peer != f.author || f.flags&protocol.Live == 0 || c.feed.isReader()) &&
+	return !f.withdrawn() && !fl.had.Has(f.id()) && c.link != f.cameOn && (peer != f.author || f.flags&protocol.Live == 0 || c.feed.isReader()) &&
 		(c.shares(f.scope.Main) || c.withRelay() || c.space.holds(peer, f.scope))
 }
 
@@ -258,7 +248,7 @@ func (fl *follower) refill() {
 	for bytes := 0; bytes < uplink.SmallWrite; c.space.feed.Pass(&fl.cursor) {
 		f := fl.next()
 		if f == nil || fl.marked() || len(q.lanes[largeLane]) >= maxQueuedLive || len(q.lanes[largeLane]) > 0 && f.serial > c.space.feed.lastLive ||
-			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 || !c.withRelay() && asked) {
+			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 && !fl.tooLateForBlobs(f) || !c.withRelay() && asked) {
 			return
 		}
 		bytes += fl.queue(f)
@@ -281,8 +271,11 @@ func (fl *follower) queue(f *fed) (bytes int) {
 		collect.Put(&fl.pieces, f.stream, f.blobs)
 	case sent > 0:
 		if delete(fl.pieces, f.stream); whole != nil {
-			o.message = lastPiece(whole, sent)
+			o.message = carry.Last(whole, sent)
 		}
+	case fl.tooLateForBlobs(f) && o.size() > listingBytes && (c.mayList(&o) || c.space.relaying):
+		o.flags = fedRepair
+		fallthrough
 	case o.flags&protocol.Repair != 0 && c.mayList(&o) && o.entry.Size > listingBytes && (c.feed.takesFeed() || !o.small() || q.uplinkFull() || c.space.feed.repairing()):
 		if c.list(&o); whole != nil {
 			o.message = &protocol.Item{Flags: o.flags, Item: whole.Item}
@@ -304,6 +297,11 @@ func (fl *follower) queue(f *fed) (bytes int) {
 func (fl *follower) tooLateForPieces(f *fed) bool {
 	c := fl.channel
 	return c.space.brake.On() || c.lag.reasons&lagQueued != 0 || c.link.n.now.Sub(f.queuedAt) >= freshness.LagAfter
+}
+
+// tooLateForBlobs reports whether an entry is to go as a listing, and to pass large writes. The other end fetches its blobs as a backlog, the newest first.
+func (fl *follower) tooLateForBlobs(f *fed) bool {
+	return shared.TooLate(fl.channel.link.n.now, f.queuedAt, fl.channel.space.feed.lastLiveAt)
 }
 
 // listLarge sends ahead, without their blobs, the large versions that are queued. Small ones that pass them may build on them.
@@ -330,7 +328,7 @@ func (fl *follower) listLarge() {
 func (fl *follower) tick() {
 	c := fl.channel
 	s := c.space
-	if !s.due(fl.markAt) {
+	if fl.had.Forget(s.n.now); !s.due(fl.markAt) {
 		return
 	}
 	var marks pace.Batches[*history.Scope, item.ID]

@@ -102,9 +102,6 @@ const (
 	maxPushedRepairs = 1024
 	// maxPullHosts is how many hosts a device asks for blobs once they come slowly.
 	maxPullHosts = 4
-	// A host that is behind is told of the last maxGains items that came another way, if their blobs take worthSkipping.
-	maxGains      = 128
-	worthSkipping = 16 << 10
 	// maxExpedited bounds the bytes of one document that may leave a backlog at once.
 	maxExpedited = 1 << 20
 	// longRunBytes is the new records in one frame that suggest many more behind them.

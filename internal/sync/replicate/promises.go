@@ -99,6 +99,9 @@ func (p *promises) end(set *history.ItemSet) {
 
 // skip tells the other end not to send some items that it may have queued.
 func (c *channel) skip(sc *history.Scope, ids []item.ID) {
+	if c.withRelay() { // A reader tells a relay nothing of content, so its host does.
+		c = c.feed.supplier()
+	}
 	if len(ids) > 0 {
 		c.send(controlLane, &protocol.Skip{Scope: sc.ID, IDs: ids})
 	}
@@ -131,7 +134,8 @@ func (q *sendQueue) onSkip(m *protocol.Skip) {
 	for _, id := range m.IDs {
 		skipped[id] = true
 	}
-	q.channel.follower.skip(m.IDs)
+	q.channel.follower.noteHad(m.IDs...)
+	q.channel.unforward(m.IDs)
 	// A host that skips what another has promised may hold it bare, and have asked for the blobs.
 	blobsToo := !q.channel.host
 	for _, e := range q.channel.space.Entries(m.IDs) {

@@ -349,6 +349,8 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.feed.onFeedFrom(m)
 	case *protocol.Forward:
 		c.forwarding.onForward(m)
+	case *protocol.Unforward:
+		c.onUnforward(m)
 	case *protocol.Carry:
 		c.feed.onCarry(m)
 	case *protocol.Load:

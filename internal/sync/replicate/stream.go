@@ -30,13 +30,6 @@ type stream struct {
 	done bool
 }
 
-// lastPiece has a version's blobs from an index on.
-func lastPiece(whole *protocol.Item, from int) *protocol.Piece {
-	rest := carry.Rest(whole, from)
-	rest.Flags = protocol.Live
-	return rest
-}
-
 // preparePiece checks a piece. Only the goroutine that reads the link calls it, so the assembler needs no lock.
 func (l *Link) preparePiece(number protocol.Channel, p *protocol.Piece) (func() error, error) {
 	if p.From == 0 {
@@ -134,7 +127,7 @@ func (ss *streams) finish(m *protocol.Item, own bool) (*stream, func(*channel) [
 		if st == nil || !slices.Contains(st.takers, c) {
 			return nil
 		}
-		return []*protocol.Piece{lastPiece(m, st.next)}
+		return []*protocol.Piece{carry.Last(m, st.next)}
 	}
 }
 
