@@ -21,12 +21,31 @@ const (
 // When an uplink is full, a version waits both in the feed and as the answer to a request, and the request is repeated.
 // Only the first of those copies is needed. The reader may have lost that one, so a later request counts again. The zero value is empty.
 type Had struct {
+	// It takes one word until it is used, since strangers have channels too.
+	*memory
+}
+
+type memory struct {
 	newer, older map[item.ID]time.Time
 	since        time.Time
+	fetch        Fetch
+}
+
+func (h *Had) use() {
+	if h.memory == nil {
+		h.memory = new(memory)
+	}
+}
+
+// Fetch returns the reader's run of requests.
+func (h *Had) Fetch() *Fetch {
+	h.use()
+	return &h.fetch
 }
 
 // Add follows the sending of an item's blobs, or the reader's word that it has them.
 func (h *Had) Add(now time.Time, ids ...item.ID) {
+	h.use()
 	for _, id := range ids {
 		if h.Forget(now); h.newer == nil {
 			h.newer, h.since = map[item.ID]time.Time{}, now
@@ -37,7 +56,7 @@ func (h *Had) Add(now time.Time, ids ...item.ID) {
 
 // Forget drops what is old.
 func (h *Had) Forget(now time.Time) {
-	if now.Sub(h.since) >= remembered || len(h.newer) >= mostRemembered {
+	if h.memory != nil && (now.Sub(h.since) >= remembered || len(h.newer) >= mostRemembered) {
 		h.newer, h.older, h.since = nil, h.newer, now
 	}
 }
@@ -50,10 +69,12 @@ func (h *Had) at(id item.ID) time.Time {
 }
 
 // Has reports whether to leave out a queued copy.
-func (h *Had) Has(id item.ID) bool { return !h.at(id).IsZero() }
+func (h *Had) Has(id item.ID) bool { return h.memory != nil && !h.at(id).IsZero() }
 
 // Request returns those of some requested items that the reader lacks. The others' copies have crossed the request.
 func (h *Had) Request(now time.Time, ids []item.ID) []item.ID {
+	h.use()
+	h.fetch.Note(now)
 	return slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool {
 		if now.Sub(h.at(id)) < crossing {
 			return true

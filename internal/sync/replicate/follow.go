@@ -122,7 +122,6 @@ type follower struct {
 	// uncarried is the serial of the last entry that came while it had no carrier.
 	uncarried uint64
 	had       shared.Had
-	fetch     shared.Fetch
 	// markAt is when to send the next mark, or zero.
 	markAt time.Time
 }

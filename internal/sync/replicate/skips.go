@@ -93,7 +93,7 @@ func (c *channel) onUnforward(m *protocol.Unforward) {
 
 // relayFor returns the relay that is to answer a reader's request, or nil. A host that has room takes over from one that has long been at it.
 func (c *channel) relayFor(ids []item.ID, priority protocol.Priority) *channel {
-	if c.follower.fetch.Note(c.link.n.now); priority == protocol.Sooner || !c.follower.fetch.Long(c.link.n.now) || c.queue.uplinkFull() {
+	if priority == protocol.Sooner || !c.follower.had.Fetch().Long(c.link.n.now) || c.queue.uplinkFull() {
 		return c.feed.relay()
 	}
 	c.unforward(ids)
@@ -103,7 +103,7 @@ func (c *channel) relayFor(ids []item.ID, priority protocol.Priority) *channel {
 // fetching returns a reader's run of requests. One that trails, or that this host has yet to answer, need not repeat them.
 func (c *channel) fetching() *shared.Fetch {
 	if c.queue.length(bulkLane)+c.queue.length(storedLane) > 0 || c.follower.behind() {
-		c.follower.fetch.Note(c.link.n.now)
+		c.follower.had.Fetch().Note(c.link.n.now)
 	}
-	return &c.follower.fetch
+	return c.follower.had.Fetch()
 }
