@@ -180,6 +180,9 @@ type ChunkInfo struct {
 	Size int
 }
 
+// ErrTooManyChunks is for a version whose chunks cannot be listed, nor all kept by a commit.
+var ErrTooManyChunks = fmt.Errorf("the document has more than %d chunks", document.MaxKept)
+
 // Layout lists the chunks of a version without reading them.
 func (v *Vault) Layout(in Scope, resource item.ResourceID, version item.ID) ([]ChunkInfo, error) {
 	s, ver, _, err := v.pickContent(in, resource, version)
@@ -187,7 +190,7 @@ func (v *Vault) Layout(in Scope, resource item.ResourceID, version item.ID) ([]C
 		return nil, err
 	}
 	if ver.Chunks() > document.MaxKept {
-		return nil, fmt.Errorf("the document has more than %d chunks: read it as a stream", document.MaxKept)
+		return nil, ErrTooManyChunks
 	}
 	layout := make([]ChunkInfo, 0, ver.Chunks())
 	carrier := ver.item

@@ -45,6 +45,7 @@ func Error(err error) *schema.Error {
 		{vault.ErrNoKey, schema.CodeNoKey, "it comes as soon as another reader of the scope is online; try again then"},
 		{document.ErrBadPath, schema.CodeInvalid, "use a relative path with / between its parts"},
 		{document.ErrTooLargeToFollow, schema.CodeTooLarge, "publish it in parts"},
+		{vault.ErrTooManyChunks, schema.CodeTooLarge, "read it as a stream, and write it whole or go on in a new document"},
 		{document.ErrInvalid, schema.CodeInvalid, ""},
 		{replicate.ErrForbidden, schema.CodeForbidden, "`harborline can me LEVEL SCOPE` says why; an admin can grant it"},
 		{replicate.ErrCutOff, schema.CodeForbidden, "`harborline status` says where your unsaved work is kept"},
