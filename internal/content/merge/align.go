@@ -195,7 +195,7 @@ type part struct {
 }
 
 func (r *revision) parts(sentences []counterpart) []*part {
-	all, of := []*part{{}}, map[*move]*part{}
+	all, of := []*part{{old: make([]int, 0, len(r.to)), now: make([]int, 0, len(r.from))}}, map[*move]*part{}
 	of[nil] = all[0]
 	for _, m := range r.moves {
 		of[m] = &part{move: m}
@@ -235,7 +235,15 @@ func (r *revision) match(p *part) {
 				kept = atOnce
 			}
 		}
-		for _, k := range append(kept, r.kept(takeUpTo(&old, c.old.end), takeUpTo(&now, c.now.end))...) {
+		was, is := takeUpTo(&old, c.old.end), takeUpTo(&now, c.now.end)
+		if slices.EqualFunc(was, is, func(a, b int) bool { return r.base.tokens[a] == r.tokens[b] }) { // So are nearly all of a long text's.
+			for i := range was {
+				r.to[was[i]], r.from[is[i]] = is[i], was[i]
+			}
+		} else {
+			kept = append(kept, r.kept(was, is)...)
+		}
+		for _, k := range kept {
 			r.to[k.a], r.from[k.b] = k.b, k.a
 		}
 		reworded = nil
@@ -244,7 +252,10 @@ func (r *revision) match(p *part) {
 
 // takeUpTo removes from some tokens those before a place, and returns them.
 func takeUpTo(tokens *[]int, place int) (taken []int) {
-	n, _ := slices.BinarySearch(*tokens, place)
+	n := 0
+	for n < len(*tokens) && (*tokens)[n] < place {
+		n++
+	}
 	taken, *tokens = (*tokens)[:n], (*tokens)[n:]
 	return taken
 }

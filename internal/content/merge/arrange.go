@@ -35,6 +35,11 @@ type arranger struct {
 func (m *merger) arrange() (order []node, whole bool) {
 	n := len(m.base.tokens)
 	r := &arranger{merger: m, owner: make([]*move, n), deleted: make([]bool, n), at: map[int][]int{}, index: map[*alteration]int{}, placed: map[*move]bool{}}
+	typed := 0
+	for _, a := range m.all {
+		typed += len(a.with)
+	}
+	r.order = make([]node, 0, n+typed+len(m.all))
 	moves := slices.DeleteFunc(slices.Concat(m.sides[0].moves, m.sides[1].moves), func(moved *move) bool { return moved.undone })
 	for _, moved := range moves {
 		for i := moved.start; i < moved.end; i++ {

@@ -12,52 +12,90 @@ import (
 type Cuts map[mark]*stem
 
 // CutsOf returns what an edit has taken out. A word that was only respelled is no cut. Nor, if the edit was typed, is one which has only gained letters.
+//
+// Only the lines that differ are compared. The others are read once, and only if some word is there less often than it was.
 func CutsOf(before, after string, typed bool) Cuts {
-	return cutsOf(wordsAmong(words(before)), wordsAmong(words(after)), typed)
-}
-
-func cutsOf(old, now []word, typed bool) Cuts {
+	differing := Unshared(before, after)
 	gain := map[string]int{}
-	for _, w := range old {
+	for w := range wordsOf(differing[0]) {
 		gain[w.text]--
 	}
-	for _, w := range now {
+	for w := range wordsOf(differing[1]) {
 		gain[w.text]++
 	}
-	near := pairsOf(now) // neighbours that now have one new word between them, or none
-	came := map[[2]string]word{}
-	for _, w := range now {
-		if gain[w.text] > 0 && w.form != asName {
-			near[[2]string{w.before, w.after}], came[[2]string{w.before, w.after}] = true, w
+	cuts := Cuts{}
+	if !anyLoss(gain) {
+		return cuts
+	}
+	lost, places := map[word]bool{}, map[[2]string]*vacancy{}
+	for w := range wordsOf(before) {
+		if w.token = 0; gain[w.text] < 0 {
+			lost[w], places[[2]string{w.before, w.after}] = true, &vacancy{}
 		}
 	}
-	cuts, keys := Cuts{}, typing{}
-	if typed {
-		keys = typingOf(old, now)
+	staying := map[word]bool{}
+	for w := range wordsOf(after) {
+		for _, pair := range [...][2]string{{w.before, w.text}, {w.text, w.after}} {
+			if place := places[pair]; place != nil {
+				place.near = true
+			}
+		}
+		if w.token = 0; gain[w.text] < 0 {
+			staying[w] = true
+		} else if place := places[[2]string{w.before, w.after}]; place != nil && gain[w.text] > 0 && w.form != asName {
+			*place = vacancy{true, w}
+		}
 	}
-	for _, w := range old {
-		if with, replaced := came[[2]string{w.before, w.after}]; gain[w.text] >= 0 || keys.wentInto(w) || replaced && with.respells(w) {
+	keys := typing{}
+	if typed {
+		keys = typingOf(allWordsOf(differing[0]), allWordsOf(differing[1]))
+	}
+	for w := range lost {
+		place := places[[2]string{w.before, w.after}]
+		if keys.wentInto(w) || place.with.text != "" && place.with.respells(w) {
 			continue
 		}
-		paraphrased := gain[w.before] >= 0 && gain[w.after] >= 0 && !near[[2]string{w.before, w.after}]
-		for _, mark := range w.marksIfCut(paraphrased) {
+		paraphrased := gain[w.before] >= 0 && gain[w.after] >= 0 && !place.near
+		for _, mark := range w.marksIfCut(new(markRoom), paraphrased) {
 			cuts[mark] = nil
 		}
 		cuts.addStem(w)
 	}
-	cuts.spare(now)
+	for w := range staying {
+		cuts.spare(w)
+	}
 	return cuts
+}
+
+// vacancy is what has come between the neighbours of a word that is there less often than it was.
+type vacancy struct {
+	// near is set if they now have one new word between them, or none. with is the last such word, if there is one.
+	near bool
+	with word
+}
+
+func anyLoss(gain map[string]int) bool {
+	for _, n := range gain {
+		if n < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // IsAnotherText reports whether after lacks most of before.
 func IsAnotherText(before, after string) bool {
-	return 2*CutsOf(before, after, false).In(before) > len(wordsAmong(words(before)))
+	all := 0
+	for range wordsOf(before) {
+		all++
+	}
+	return 2*CutsOf(before, after, false).In(before) > all
 }
 
 // NamesCutOf is [CutsOf] for only the words that have a capital.
 func NamesCutOf(before, after string) Cuts {
-	old, cuts := wordsAmong(words(before)), Cuts{}
-	for _, w := range old {
+	cuts := Cuts{}
+	for w := range wordsOf(before) {
 		if w.form == asName {
 			cuts[w.markAs(withCapital)] = nil
 		} else if w.form == opening && w.standsAlone() && !w.slight() {
@@ -66,14 +104,6 @@ func NamesCutOf(before, after string) Cuts {
 	}
 	cuts.Spare(after)
 	return cuts
-}
-
-func pairsOf(text []word) phrases {
-	pairs := phrases{}
-	for _, w := range text {
-		pairs[[2]string{w.before, w.text}], pairs[[2]string{w.text, w.after}] = true, true
-	}
-	return pairs
 }
 
 // typing has each beginning of a new word with the word before it, and each ending with the word after it.
@@ -107,25 +137,6 @@ func (keys typing) wentInto(w word) bool {
 	return false
 }
 
-// ChangedLines returns two texts without the lines that both begin and end with.
-func ChangedLines(before, after string) (old, now string) {
-	start, end := 0, 0
-	for line := range strings.Lines(before) {
-		if !strings.HasSuffix(line, "\n") || !strings.HasPrefix(after[start:], line) {
-			break
-		}
-		start += len(line)
-	}
-	old, now = before[start:], after[start:]
-	for {
-		at := strings.LastIndexByte(old[:len(old)-end], '\n')
-		if at < 0 || !strings.HasSuffix(now[:len(now)-end], old[at:len(old)-end]) {
-			return old[:len(old)-end], now[:len(now)-end]
-		}
-		end = len(old) - at
-	}
-}
-
 // Add adds more cuts.
 func (c Cuts) Add(more Cuts) { maps.Copy(c, more) }
 
@@ -147,41 +158,35 @@ func (c Cuts) addStem(w word) {
 
 // Spare drops what a later text of the cutter's has, since that was put back knowingly.
 func (c Cuts) Spare(text string) {
-	if len(c) > 0 {
-		c.spare(wordsAmong(words(text)))
+	for w := range wordsOf(text) {
+		if len(c) == 0 {
+			break
+		}
+		c.spare(w)
 	}
 }
 
 // SpareReturned drops what a text has again after it was taken out there, though that edit may have been worded otherwise.
 func (c Cuts) SpareReturned(text string, takenOut Cuts) {
-	c.spare(slices.DeleteFunc(wordsAmong(words(text)), func(w word) bool { return !takenOut.has(w) }))
-}
-
-func (c Cuts) spare(text []word) {
-	for _, w := range text {
-		for _, mark := range append(w.marksIfCut(true), w.markAs(unlessSlight)) {
-			delete(c, mark)
-		}
-		if w.mayBeName() {
-			delete(c, w.markAs(inOtherForms))
-		}
+	for _, w := range slices.DeleteFunc(allWordsOf(text), func(w word) bool { return !takenOut.has(w) }) {
+		c.spare(w)
 	}
 }
 
-// find returns the indexes of the tokens that were cut.
-func (c Cuts) find(tokens []string) (found []int) {
-	for _, w := range wordsAmong(tokens) {
-		if c.has(w) {
-			found = append(found, w.token)
-		}
+func (c Cuts) spare(w word) {
+	for _, mark := range append(w.marksIfCut(new(markRoom), true), w.markAs(unlessSlight)) {
+		delete(c, mark)
 	}
-	return found
+	if w.mayBeName() {
+		delete(c, w.markAs(inOtherForms))
+	}
 }
 
 // Ask adds some words for [Cuts.Returned] and [Cuts.OtherForms] alone.
 func (c Cuts) Ask(words []string) {
 	for _, text := range words {
-		w := word{text: strings.ToLower(text), form: formAt([]string{text}, 0)}
+		lower := strings.ToLower(text)
+		w := word{text: lower, form: formOf(text, lower, false)}
 		c[w.markAs(toAsk)] = nil
 		c.addStem(w)
 	}
@@ -192,11 +197,9 @@ func (c Cuts) Returned(text string) (found []Span) {
 	if len(c) == 0 {
 		return nil
 	}
-	tokens := words(text)
-	at := offsets(tokens)
-	for _, w := range wordsAmong(tokens) {
+	for w, at := range wordsOf(text) {
 		if (c.has(w) || c.marked(w.markAs(toAsk))) && !w.isGrammar() {
-			found = append(found, Span{at[w.token], at[w.token+1]})
+			found = append(found, at)
 		}
 	}
 	return found
@@ -210,11 +213,16 @@ func (c Cuts) ToAsk(text, kept string) []Span {
 }
 
 // In counts the words of a text that were cut.
-func (c Cuts) In(text string) int {
+func (c Cuts) In(text string) (found int) {
 	if len(c) == 0 {
 		return 0
 	}
-	return len(c.find(words(text)))
+	for w := range wordsOf(text) {
+		if c.has(w) {
+			found++
+		}
+	}
+	return found
 }
 
 // AddedTo reports whether a text has a word [Cuts.ToAsk], and has it more often than any of the texts that it was made from.
@@ -238,7 +246,7 @@ func (c Cuts) AddedTo(text, kept string, bases ...string) bool {
 }
 
 func (c Cuts) has(w word) bool {
-	return slices.ContainsFunc(w.marks(), c.marked)
+	return slices.ContainsFunc(w.marks(new(markRoom)), c.marked)
 }
 
 // Exposure says how much a word is written like a name.
@@ -255,7 +263,7 @@ const (
 
 // ExposureIn returns the greatest among the words of a text that were cut.
 func (c Cuts) ExposureIn(text string) (worst Exposure) {
-	for _, w := range wordsAmong(words(text)) {
+	for w := range wordsOf(text) {
 		if w.form == asName && c.has(w) {
 			return Name
 		} else if w.form == opening && !w.slight() && c.marked(w.markAs(unlessSlight)) {

@@ -108,7 +108,7 @@ func (c Cuts) OtherForms(text, kept string) (found []Span) {
 		return nil
 	}
 	stays, staying := map[string]bool{}, map[mark]bool{}
-	for _, w := range wordsAmong(words(kept)) {
+	for w := range wordsOf(kept) {
 		if !w.mayBeName() || stays[w.text] {
 			continue
 		} else if stays[w.text] = true; hasNoCase(firstRune(w.text)) {
@@ -117,20 +117,19 @@ func (c Cuts) OtherForms(text, kept string) (found []Span) {
 			}
 		}
 	}
-	l := layOut(text)
-	for _, w := range l.words {
+	for w, at := range wordsOf(text) {
 		if !w.mayBeName() || stays[w.text] {
 			continue
 		}
 		s := stemOf(w)
 		if slices.ContainsFunc(s.contracted, func(m mark) bool { _, shared := isStem[m]; return shared }) {
-			found = append(found, Span{l.at[w.token], l.at[w.token+1]})
+			found = append(found, at)
 			continue
 		}
 		for i, m := range slices.Backward(s.beginnings) {
 			if whole, shared := isStem[m]; shared {
 				if (whole || i+1 >= s.least) && !staying[m] { // 2, 3
-					found = append(found, Span{l.at[w.token], l.at[w.token+1]})
+					found = append(found, at)
 				}
 				break
 			}

@@ -15,7 +15,7 @@ import (
 // NewNames returns the names of a merged text that are neither in its base nor in one side, if that side has taken some names out. It returns those too.
 // In a script without spaces, the first are characters and the second are passages.
 func NewNames(base, side, merged string) (brought, gone []string) {
-	if base == side || side == merged {
+	if side == merged || keepsEveryWord(base, side) {
 		return nil, nil
 	}
 	was, is := layOut(base), layOut(side)
@@ -31,7 +31,7 @@ func NewNames(base, side, merged string) (brought, gone []string) {
 		now = now.withoutNounCapitals(indefiniteArticles)
 	}
 	for i, w := range now.words {
-		if now.mayName(w) && known.lacks(now, i) {
+		if known.lacks(now, i) && now.mayName(w) {
 			brought = append(brought, now.tokens[w.token])
 		}
 	}
@@ -41,13 +41,25 @@ func NewNames(base, side, merged string) (brought, gone []string) {
 	return slices.Compact(slices.Sorted(slices.Values(brought))), slices.Compact(slices.Sorted(slices.Values(gone)))
 }
 
+// keepsEveryWord reports whether the lines that an edit has changed are enough to show that it took out no name.
+func keepsEveryWord(before, after string) bool {
+	changed := Unshared(before, after)
+	was, kept := layOut(changed[0]), readingOf(layOut(changed[1]))
+	for i := range was.words {
+		if kept.lacks(was, i) {
+			return false
+		}
+	}
+	return true
+}
+
 // namesLostIn returns the names of a text that a later one lacks. A word that was half typed is not lost.
 func (l layout) namesLostIn(later layout, text, laterText string) (gone []string) {
 	kept, keys := readingOf(later), sync.OnceValue(func() typing { return typingOf(l.words, later.words) })
 	for i := 0; i < len(l.words); i++ {
 		w, token := l.words[i], l.tokens[l.words[i].token]
 		switch {
-		case !l.mayName(w) || !kept.lacks(l, i):
+		case !kept.lacks(l, i) || !l.mayName(w):
 		case isUnspaced(token):
 			first := l.words[max(i-1, 0)]
 			for i+1 < len(l.words) && kept.lacks(l, i) {

@@ -57,7 +57,7 @@ type layout struct {
 
 func layOut(text string) layout {
 	tokens := words(text)
-	return layout{tokens, offsets(tokens), wordsAmong(tokens)}
+	return layout{tokens, offsets(tokens), allWordsOf(text)}
 }
 
 // spanOf returns the bytes that some edits make of a word, and whether they leave it alone. Otherwise those are what has replaced it.

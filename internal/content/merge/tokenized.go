@@ -28,13 +28,14 @@ type tokenized struct {
 
 func tokenize(text string) *tokenized {
 	l, offset := &tokenized{text: text, outline: sync.OnceValue(func() outline { return outlineOf(text) })}, 0
+	l.tokens, l.at = make([]string, 0, len(text)/usualWord), make([]int, 0, len(text)/usualWord)
 	for _, part := range paragraphs(text) {
 		if isGap(part) {
 			offset += len(part)
 			continue
 		}
 		end := offset
-		for _, token := range words(part) {
+		for token := range tokensOf(part) {
 			if offset += len(token); !isGap(token) {
 				l.tokens, l.at, end = append(l.tokens, token), append(l.at, offset-len(token)), offset
 			}

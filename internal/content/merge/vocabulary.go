@@ -1,6 +1,9 @@
 package merge
 
-import "strings"
+import (
+	"strings"
+	"sync"
+)
 
 // Vocabulary has where a text first has each of its words, whatever their case.
 type Vocabulary map[string]Span
@@ -8,7 +11,7 @@ type Vocabulary map[string]Span
 // VocabularyOf reads a text.
 func VocabularyOf(text string) Vocabulary {
 	v, at := Vocabulary{}, 0
-	for _, token := range words(text) {
+	for token := range tokensOf(text) {
 		if key := strings.ToLower(token); isWord(token) && !v.Has(key) {
 			v[key] = Span{at, at + len(token)}
 		}
@@ -37,9 +40,11 @@ func Mentions(text string) func(string) bool {
 
 // Drops reports whether a merge lacks a word that both sides have.
 func Drops(merged, a, b []byte) bool {
-	kept, ofB := VocabularyOf(string(merged)), VocabularyOf(string(b))
-	for word := range VocabularyOf(string(a)) {
-		if ofB.Has(word) && !kept.Has(word) {
+	own := Unshared(string(merged), string(a), string(b)) // The merge has every word of the other lines.
+	ofMerge, ofB := VocabularyOf(own[0]), VocabularyOf(own[2])
+	whole := sync.OnceValue(func() Vocabulary { return VocabularyOf(string(merged)) })
+	for word := range VocabularyOf(own[1]) {
+		if ofB.Has(word) && !ofMerge.Has(word) && !whole().Has(word) {
 			return true
 		}
 	}

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"hash/maphash"
+	"iter"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -33,28 +34,51 @@ const (
 	asName
 )
 
-func formAt(tokens []string, i int) form {
+// formOf returns that of a word which is lower in small letters. midSentence is set if a word and one space come before it.
+func formOf(token, lower string, midSentence bool) form {
 	switch {
-	case tokens[i] == strings.ToLower(tokens[i]):
+	case token == lower:
 		return noCapital
-	case i >= 2 && len(tokens[i]) > 1 && tokens[i-1] == " " && isWord(tokens[i-2]):
+	case midSentence && len(token) > 1:
 		return asName
 	}
 	return opening
 }
 
-func wordsAmong(tokens []string) (all []word) {
-	before := ""
-	for i, token := range tokens {
-		if isWord(token) {
-			w := word{before: before, text: strings.ToLower(token), form: formAt(tokens, i), token: i}
-			if before != "" {
-				all[len(all)-1].after = w.text
+// wordsOf yields the words of a text with their places, and keeps none. Nothing about a word depends on any line but its own, except its index.
+func wordsOf(text string) iter.Seq2[word, Span] {
+	return func(yield func(word, Span) bool) {
+		var last word // It is yielded once the next is known.
+		var at Span
+		before := ""
+		for i, start := 0, 0; start < len(text); i++ {
+			token := text[start : start+tokenLength(text[start:])]
+			if isWordRune(firstRune(token)) {
+				lower := strings.ToLower(token)
+				if before != "" {
+					last.after = lower
+				}
+				if last.text != "" && !yield(last, at) {
+					return
+				}
+				midSentence := before != "" && text[at.End:start] == " "
+				last, at, before = word{before: before, text: lower, form: formOf(token, lower, midSentence), token: i}, Span{start, start + len(token)}, lower
+			} else if token[len(token)-1] == '\n' {
+				before = ""
 			}
-			all, before = append(all, w), w.text
-		} else if strings.HasSuffix(token, "\n") {
-			before = ""
+			start += len(token)
 		}
+		if last.text != "" {
+			yield(last, at)
+		}
+	}
+}
+
+// allWordsOf returns the [wordsOf] a text.
+func allWordsOf(text string) []word {
+	all := make([]word, 0, len(text)/usualWord)
+	for w := range wordsOf(text) {
+		all = append(all, w)
 	}
 	return all
 }
@@ -96,9 +120,13 @@ const (
 
 func (w word) markAs(r reach) mark { return markOf(string(r), w.text, string(r)) }
 
+// markRoom holds the marks of any word, so that reading a text allocates nothing.
+type markRoom [9]mark
+
 // marksInPlace returns those of rule 1.
-func (w word) marksInPlace() []mark {
-	marks := []mark{markOf(w.before, w.text, w.after)}
+func (w word) marksInPlace(room *markRoom) []mark {
+	room[0] = markOf(w.before, w.text, w.after)
+	marks := room[:1]
 	if first, _ := utf8.DecodeRuneInString(w.text); !inWord(first) {
 		if w.before != "" {
 			marks = append(marks, markOf(w.before, w.text, string(anywhere)))
@@ -111,8 +139,8 @@ func (w word) marksInPlace() []mark {
 }
 
 // marksIfCut returns what an edit leaves in [Cuts] when it takes a word out.
-func (w word) marksIfCut(paraphrased bool) []mark {
-	marks := w.marksInPlace()
+func (w word) marksIfCut(room *markRoom, paraphrased bool) []mark {
+	marks := w.marksInPlace(room)
 	if !w.standsAlone() {
 		return marks
 	}
@@ -132,8 +160,8 @@ func (w word) marksIfCut(paraphrased bool) []mark {
 }
 
 // marks returns the cuts that a word brings back.
-func (w word) marks() []mark {
-	marks := w.marksInPlace()
+func (w word) marks(room *markRoom) []mark {
+	marks := w.marksInPlace(room)
 	if !w.standsAlone() {
 		return marks
 	}

@@ -59,7 +59,8 @@ func (j *joiner) bringsBack(d, base, cutter *draft) (words int, known bool, err 
 		return 0, false, err
 	}
 	cuts, err := j.cuts(cutter, base, d)
-	return max(cuts.In(texts[2]), wordindex.Count(texts[2]).BringsBack(wordindex.Count(texts[0]), wordindex.Count(texts[1]))), !partly, err
+	own := merge.Unshared(texts[:]...)
+	return max(cuts.In(texts[2]), wordindex.Count(own[2]).BringsBack(wordindex.Count(own[0]), wordindex.Count(own[1]))), !partly, err
 }
 
 // anyUndoes reports whether one of some versions has words that a concurrent one took out.
