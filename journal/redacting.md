@@ -86,6 +86,18 @@ The first guess was that edits which arrive already merged were not counted as l
 Reading the words off the merged text as well was not built. It would place a blank beside any edit, but these saves often end as a conflict copy with no merge.
 So an edit within 8 bytes of the blank can still hide the words. A comment is cleared by its author's device, 15 seconds after the text that it was written on has been erased. The tester's scene looks 30 seconds after the heal, and still found the comment. After 65 seconds it found nothing.
 
+## Telling the words exactly
+
+Reading the words off the blanks failed in [five more ways](bugs/offline-colleague-kept-a-redacted-name.md), so the option that had lost above was built after all.
+
+| Option | Outcome |
+|---|---|
+| More rules for the blanks | No. Nothing in two texts shows whether `Nowak` was named by itself, and a wrong guess rewrites Jan Nowak |
+| Note the places in the clear | No. They give the length of each word of the name |
+| Seal them under a hash of the erased text | No. The clean text and a guess would open them |
+| Seal the words themselves under each erased version's key | No. It would also clear a nickname that the story never had, but an old backup would then give up words that it never held |
+| **Seal the places under a hash of the version's ciphertext, which has a random nonce** | Chosen. It tells a holder only which of their own words were named |
+
 ## What a crossing leaves in a history
 
 An edit that crossed a move stays in the old place's history, and a copy's history keeps what a late cut took out of it. Redact clears both. Nothing does so unasked, and [the design that would](limits-tried.md#those-that-were-refuted) needs the gate. These were weighed against it:

@@ -29,14 +29,14 @@ func (s *Service) FollowMove(ctx context.Context, from vault.Doc, there vault.En
 	}
 	var gone []item.ID
 	for _, t := range old.everything {
-		unsent := func(r remark) bool { return s.Node.Writes.Withheld(from.Scope.Space, r.ID) }
+		unsent := func(r remark) bool { return s.Node.Writes.Withheld(from.Scope.Space, r.shown()) }
 		leaving := slices.DeleteFunc(slices.Clone(t), func(r remark) bool { return !unsent(r) || r.Act != says && !unsent(t[0]) })
 		for i, r := range leaving {
-			if gone = append(gone, r.ID); r.Act == pins {
+			if gone = append(gone, r.shown()); r.Act == pins {
 				continue
 			} else if err := m.remake(t, r, i == 0); err != nil {
 				return err
-			} else if err := s.Node.Writes.Remake(r.ID, replicate.Placed{Space: to.Scope.Space, Resource: to.Resource, Version: m.remade[r.ID]}); err != nil {
+			} else if err := s.Node.Writes.Remake(r.shown(), replicate.Placed{Space: to.Scope.Space, Resource: to.Resource, Version: m.remade[r.ID]}); err != nil {
 				return err
 			}
 		}
@@ -69,7 +69,7 @@ func (m *move) remake(t thread, r remark, first bool) (err error) {
 		return err
 	}
 	e := r.entry
-	e.Was, e.Thread, e.Pin, e.Settled = r.ID, m.standIn(e.Thread), nil, nil
+	e.Was, e.Thread, e.Pin, e.Settled, e.Replaces = r.ID, m.standIn(e.Thread), nil, nil, nil
 	for _, id := range r.Settled {
 		e.Settled = append(e.Settled, m.standIn(id))
 	}

@@ -1,12 +1,14 @@
 package comments
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 
 	"harborline/internal/app/lookup/awaitsync"
 	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/merging/redacted"
 	"harborline/internal/content/phrases"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -19,6 +21,7 @@ import (
 // setting is a document as this device had it.
 type setting struct {
 	text, path string
+	held       []redacted.Held
 	erasures   int
 }
 
@@ -30,7 +33,12 @@ type unsavedSettings struct {
 func (s *Service) settingOf(ctx context.Context, doc vault.Doc) (setting, error) {
 	erasures := s.Node.Eraser.CountFor(doc.Scope.Space, doc.Scope.ID, doc.Resource)
 	current, err := s.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
-	return setting{s.texts(ctx).of(locate.Document(doc), current.Version), current.Path, erasures}, err
+	held, unread := s.notesOf(doc).HoldLatest()
+	return setting{s.texts(ctx).of(locate.Document(doc), current.Version), current.Path, held, erasures}, cmp.Or(err, unread)
+}
+
+func (s *Service) notesOf(doc vault.Doc) redacted.Notes {
+	return redacted.Notes{Vault: s.Vault, Node: s.Node, Doc: doc}
 }
 
 // NoteUnsaved keeps the documents on which this device has unsaved remarks as they are now, and lets go of the others.
@@ -54,7 +62,7 @@ func (s *Service) NoteUnsaved(ctx context.Context) {
 	s.settings.of = kept
 }
 
-// FollowRedaction gives a stand-in to each of this device's withheld remarks on a document that has words for which an eraser has left a blank.
+// FollowRedaction gives a stand-in to each of this device's withheld remarks on a document that has words which have been redacted, or for which an eraser has left a blank.
 // The remark itself is then never sent. It can be repeated after a crash.
 func (s *Service) FollowRedaction(ctx context.Context, doc vault.Doc) error {
 	s.settings.mu.Lock()
@@ -64,8 +72,12 @@ func (s *Service) FollowRedaction(ctx context.Context, doc vault.Doc) error {
 	if err != nil || !known || now.erasures == 0 {
 		return err
 	}
+	told, _, err := s.notesOf(doc).Words(was.held...)
+	if err != nil {
+		return err
+	}
 	var found []Found
-	if gone := append(phrases.Lost(was.text, now.text), phrases.Redacted(was.path, now.path)...); len(gone) > 0 && now.erasures > was.erasures {
+	if gone := slices.Concat(told, phrases.Lost(was.text, now.text), phrases.Redacted(was.path, now.path)); len(gone) > 0 && now.erasures > was.erasures {
 		if found, _, err = s.Find(ctx, locate.Document(doc), gone.Find); err != nil {
 			return err
 		}

@@ -12,8 +12,10 @@ import (
 	"harborline/internal/app/documents/comments"
 	"harborline/internal/app/local/home"
 	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/merging/redacted"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/content/phrases"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
@@ -21,7 +23,7 @@ import (
 )
 
 // A comment can be sent while a redactor is out of touch, and the redactor's peer forgets the words when it stops. The commenter's
-// device can tell them, from the text that it had and the blanks in the clean one. The erasure can come first, so it keeps that text in memory.
+// device can tell them, from the text that it had, by the redactor's notes and the blanks in the clean one. The erasure can come first, so it keeps that text in memory.
 // It then redacts its own comments. If it may not erase them, the redactor's device does, now that they have stand-ins.
 
 // commented is when this device first commented on a document on some day.
@@ -35,6 +37,7 @@ type setting struct {
 	doc        vault.Doc
 	version    item.ID
 	text, path string
+	held       []redacted.Held
 	erasures   int
 	// redactions is as [Service.redactionsOf] gave it.
 	redactions string
@@ -71,7 +74,9 @@ func (s *Service) settingOf(doc vault.Doc) (now setting, _ error) {
 	now.doc, now.erasures = doc, s.Node.Eraser.CountFor(doc.Scope.Space, doc.Scope.ID, doc.Resource)
 	current, err := s.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
 	if now.version = current.Version; err == nil && current.Size <= maxCommentedText {
-		now.text, now.path, err = s.wordingOf(doc, current.Version)
+		if now.text, now.path, err = s.wordingOf(doc, current.Version); err == nil {
+			now.held, err = s.notesOf(doc).HoldLatest()
+		}
 	}
 	if err == nil {
 		now.redactions, err = s.redactionsOf(doc)
@@ -190,10 +195,15 @@ func (s *Service) redactOwn(ctx context.Context, was setting, own map[item.ID]bo
 		return err
 	}
 	now, err := s.Vault.Stat(was.doc.Scope, was.doc.Resource, item.ID{})
-	if err != nil || now.Deleted {
+	if err != nil {
 		return err
 	}
-	gone, err := s.Settler.Redacted(ctx, was.text, was.path, now)
+	gone, _, err := s.notesOf(was.doc).Words(was.held...)
+	if err == nil && !now.Deleted {
+		var atBlanks phrases.List
+		atBlanks, err = s.Settler.Redacted(ctx, was.text, was.path, now)
+		gone = append(gone, atBlanks...)
+	}
 	if err != nil || len(gone) == 0 {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"harborline/internal/app/local/home"
 	"harborline/internal/app/lookup/locate"
 	"harborline/internal/app/merging/moves"
+	"harborline/internal/app/merging/redacted"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
@@ -41,6 +42,8 @@ type step struct {
 	Doc       vault.Doc  `json:"doc"`
 	Blankings []blanking `json:"blankings,omitempty"`
 	StandIns  []standIn  `json:"stand_ins,omitempty"`
+	// Places say where the versions that go have the words, to the devices that still hold those.
+	Places []redacted.Box `json:"places,omitempty"`
 	// Clean is the story's current version, if that lacks the words.
 	Clean item.ID `json:"clean,omitzero"`
 	// Kept are last texts that go, and get a document of their own for review.
@@ -82,7 +85,7 @@ type work struct {
 	*Service
 	ctx   context.Context
 	batch erasing.Batch
-	// written are the clean versions and the stand-ins.
+	// written are the clean versions, the stand-ins and the notes of places.
 	written []vault.Entry
 	// begun counts its intents.
 	begun int
@@ -135,6 +138,7 @@ func (w *work) finish(name string, intent Intent) error {
 		}
 	}
 	each(w.withdraw) // The public comes first, since it is the most readers.
+	each(w.tell)
 	each(w.write)
 	if passing == nil {
 		w.noteRedacted(intent)

@@ -13,6 +13,7 @@ import (
 	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/app/merging/copylink"
 	"harborline/internal/app/merging/leftovers"
+	"harborline/internal/app/merging/redacted"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/merge"
@@ -209,7 +210,11 @@ func (f *family) clearLateOf(ctx context.Context, story locate.Document, w Watch
 		} else if f.isOfErasedText(doc, story, w) {
 			reworded = append(reworded, phrases.Lost(had, text)...)
 		}
-		gone, err = slices.Concat(gone, phrases.Redacted(had, text), phrases.Redacted(called, path)), cmp.Or(err, unread)
+		told, said, untold := f.toldOf(story, w, doc, id)
+		if !said {
+			told = append(phrases.Redacted(had, text), phrases.Redacted(called, path)...)
+		}
+		gone, err = append(gone, told...), cmp.Or(err, unread, untold)
 	}
 	if err != nil {
 		return err
@@ -225,6 +230,28 @@ func (f *family) clearLateOf(ctx context.Context, story locate.Document, w Watch
 		err = f.clearUnaware(ctx, c, reworded)
 	}
 	return cmp.Or(err, f.eraseRepeats(story, w))
+}
+
+// toldOf returns the words that a late edit has, if a device that held its base has said. What stands in a blank's place may be the editor's own.
+func (s *Service) toldOf(story locate.Document, w Watch, doc vault.Doc, late item.ID) (_ phrases.List, said bool, _ error) {
+	if doc != story.Doc() {
+		return nil, false, nil
+	}
+	var edits []redacted.Held
+	history := ancestry.Of(&s.Node.Reader, doc.Scope.Space, doc.Resource)
+	for r := range history.NewestFirst() {
+		if own := []item.ID{r.ID}; !history.Includes(own, []item.ID{late}) || history.Includes(own, []item.ID{w.Clean}) {
+			continue
+		} else if held, err := s.notesOf(doc).Hold(r.ID); err == nil {
+			edits = append(edits, held)
+		} else if !isForGood(err) {
+			return nil, false, err
+		}
+		if r.ID == late || len(edits) == redacted.MaxVersions {
+			break
+		}
+	}
+	return s.notesOf(doc).Words(edits...)
 }
 
 func (s *Service) clearUnaware(ctx context.Context, c covered, gone phrases.List) error {

@@ -51,7 +51,9 @@ func (p *pursuit) clear(ctx context.Context, done *work, patience, quietFor time
 		case err != nil || over || time.Since(began) >= patience:
 			return again, over && err == nil, err
 		case len(intent.Steps) > 0:
-			if err = p.turn.Lock(ctx, struct{}{}); err == nil {
+			if intent, err = again.withPlaces(intent); err != nil {
+				break
+			} else if err = p.turn.Lock(ctx, struct{}{}); err == nil {
 				err = done.begin(intent)
 				p.turn.Unlock(struct{}{})
 			}

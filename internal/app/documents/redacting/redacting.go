@@ -129,8 +129,12 @@ func (s *Service) carryOut(ctx context.Context, story locate.Document, w words, 
 		return nil, nil, schema.Errorf(schema.CodeConflict, "nothing was changed: the places that have the words are no longer those that were shown").
 			WithHint("look at them again")
 	}
+	intent, err := found.withPlaces(found.intent)
+	if err != nil {
+		return nil, nil, err
+	}
 	done := s.newWork()
-	return found, done, done.begin(found.intent)
+	return found, done, done.begin(intent)
 }
 
 // report waits for the hosts, clears what came meanwhile, and looks once more. So it names all that still has the words, whatever the reason.

@@ -19,7 +19,7 @@ import (
 //
 //  1. If the document has moved to where fewer people read it, they are made again there. So are its remarks on the document, and what it has put in the document's place.
 //  2. If they were made from a version that has been erased, they are made again without what the eraser took out, and merged with the present text.
-//     Words for which the eraser left a blank go from all of them and from its remarks, even where they were typed anew.
+//     Words that were redacted, or for which the eraser left a blank, go from all of them and from its remarks, even where they were typed anew.
 //  3. If that version has been thinned, they are merged, or follow their document.
 //  4. If they and the present text each have words that the other took out, and a member has no history by which to work out their join, they are merged.
 //
@@ -109,7 +109,10 @@ func (s Settler) settleOwn(ctx context.Context, u replicate.Unsettled) error {
 		}
 		return s.Follow(ctx, in, u.Resource, func(edit vault.Entry) bool { return edit.Author == s.Device })
 	case len(u.Erased) > 0:
-		return j.remakeAfterErasure(u)
+		if err := j.remakeAfterErasure(u); err != nil {
+			return err
+		}
+		return s.joiner(ctx, in, u.Resource).tellOfLateWork(u)
 	case shown.UndoesCuts && s.hidesHistory(in) && u.Resource != vault.GuestCopyOf(in), u.Thinned && !shown.Deleted && len(shown.Heads) > 1:
 		return s.joinNow(ctx, in, u.Resource, s.Heads(in, u.Resource), true)
 	}
@@ -128,8 +131,10 @@ func (j *joiner) remakeAfterMove(moved vault.Entry, erased []item.ID) error {
 		there, narrower, err := j.narrowerPlace(moved, authority.Write)
 		if run.isBeingTyped() {
 			return errTooEarly
-		} else if !narrower {
+		} else if err != nil {
 			return err
+		} else if !narrower {
+			return j.blankLeftBehind(run, moved, erased)
 		}
 		first, err := j.load(run.unsent[0])
 		if err != nil {
@@ -140,6 +145,8 @@ func (j *joiner) remakeAfterMove(moved vault.Entry, erased []item.ID) error {
 			run.base, err = j.load(first.Parents[0])
 		}
 		if err != nil || run.base.Deleted { // This device has erased it, and [Settler.Follow] knows what that means for the move.
+			return err
+		} else if _, err := j.blankRedacted(run, erased, &draft{Entry: there}); err != nil {
 			return err
 		} else if there, err = j.carryName(moved, there, run.last().inOwnHistory()); err != nil {
 			return err
@@ -173,10 +180,9 @@ func (j *joiner) settleRemarks() error {
 		return err
 	case moved.Locked:
 		return vault.ErrNoKey
-	case moved.Action != document.MovedAway:
-		return j.Remarks.FollowRedaction(j.ctx, vault.Doc{Scope: j.scope, Resource: j.resource})
-	case moved.Author == j.Device:
-		return nil
+	}
+	if err := j.Remarks.FollowRedaction(j.ctx, vault.Doc{Scope: j.scope, Resource: j.resource}); err != nil || moved.Action != document.MovedAway || moved.Author == j.Device {
+		return err
 	}
 	there, narrower, err := j.narrowerPlace(moved, authority.Comment)
 	if !narrower {
@@ -260,7 +266,7 @@ func (j *joiner) remakeAfterErasure(u replicate.Unsettled) error {
 			return err
 		} else if run.base, _, err = j.join(fork, 0); err != nil {
 			return err
-		} else if err := j.blankRedacted(run, fork, onto); err != nil {
+		} else if _, err := j.blankRedacted(run, fork, onto); err != nil {
 			return err
 		}
 		return j.remaking(run, onto).inPlace()

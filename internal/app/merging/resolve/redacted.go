@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"harborline/internal/app/merging/redacted"
+	"harborline/internal/content/document"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/phrases"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -50,4 +53,119 @@ func (j *joiner) redacted(text, path string, kept []item.ID, now *draft) (phrase
 func (j *joiner) isErasersText(r replicate.Revision, kept []item.ID) bool {
 	return r.AfterGap && j.Node.Eraser.FollowsErased(j.scope.Space, j.scope.ID, j.resource, r.ID) ||
 		slices.ContainsFunc(r.Parents, func(parent item.ID) bool { return slices.Contains(kept, parent) })
+}
+
+func (j *joiner) notes() redacted.Notes {
+	return redacted.Notes{Vault: j.Vault, Node: j.Node, Doc: vault.Doc{Scope: j.scope, Resource: j.resource}}
+}
+
+// told returns the words that redactors have named in some versions, and reports whether any has.
+func (j *joiner) told(versions []item.ID) (_ phrases.List, said bool, _ error) {
+	var bases []redacted.Held
+	for _, id := range versions {
+		if held, err := j.notes().Hold(id); err == nil {
+			bases = append(bases, held)
+		} else if !isLost(err) {
+			return nil, false, err
+		}
+	}
+	return j.notes().Words(bases...)
+}
+
+// redactedSince returns the words that have been redacted from the text at a fork. The blanks tell those of an eraser who has named none,
+// and of a later redaction, which never saw the fork.
+func (j *joiner) redactedSince(fork []item.ID, base, onto *draft) (_ phrases.List, said bool, _ error) {
+	gone, said, err := j.told(fork)
+	if err != nil || onto.Deleted || len(fork) == 0 {
+		return gone, said, err
+	}
+	before, err := j.text(base)
+	if err != nil {
+		return gone, said, unlessUnmergeable(err)
+	}
+	atBlanks, err := j.redacted(string(before), base.Path, fork, onto)
+	return append(gone, atBlanks...), said, unlessUnmergeable(err)
+}
+
+// blankRedacted takes those words out of a run's unsent saves, wherever their texts or titles have them. It reports whether any had.
+func (j *joiner) blankRedacted(run *ownRun, fork []item.ID, onto *draft) (changed bool, _ error) {
+	gone, _, err := j.redactedSince(fork, run.base, onto)
+	if err != nil || len(gone) == 0 {
+		return false, err
+	}
+	for _, save := range run.kept() {
+		if save.Version == run.sent {
+			continue
+		} else if text, err := j.text(save); unlessUnmergeable(err) != nil {
+			return false, err
+		} else if merge.Mergeable(text) && gone.In(string(text)) {
+			save.setText([]byte(gone.Blanked(string(text))))
+		}
+		changed = changed || save.merged || gone.In(save.Path)
+		if save.Path = gone.Blanked(save.Path); document.CheckPath(save.Path) != nil { // A blank can be longer than a name.
+			save.Path = onto.Path
+		}
+	}
+	return changed, nil
+}
+
+// blankLeftBehind is for saves that stay at the place which their document has left. It writes them again without the words that were redacted.
+func (j *joiner) blankLeftBehind(run *ownRun, moved vault.Entry, erased []item.ID) error {
+	first, err := j.load(run.unsent[0])
+	if err != nil || len(erased) == 0 || run.end != nil || len(run.replacements) > 0 {
+		return err
+	}
+	m, parents := j.remaking(run, &draft{Entry: moved}), first.Parents
+	if changed, err := j.blankRedacted(run, erased, m.onto); !changed {
+		return err
+	}
+	var last vault.Entry
+	for _, save := range run.kept() {
+		if save.Version == run.sent {
+			continue
+		} else if last, err = j.putFor(save, j.scope, vault.Write{Resource: j.resource, Parents: parents, Path: save.Path, Mode: save.Mode, Again: true}, save); err != nil {
+			return err
+		}
+		parents, m.standIns[save.Version] = []item.ID{last.Version}, last
+	}
+	return m.dropFor(last)
+}
+
+// tellOfLateWork notes where the versions that had not seen a redaction have its words, or that they have none.
+// The redactor's device is to clear them, and no longer has the base by which to tell the words from what a colleague put in their place.
+func (j *joiner) tellOfLateWork(u replicate.Unsettled) error {
+	tainted, present := j.splitAtErasure(u)
+	var late []item.ID
+	var bases []item.ID
+	for r := range j.history.NewestFirst() {
+		if tainted[r.ID] && !slices.Contains(u.Erased, r.ID) {
+			late = append(late, r.ID)
+			bases = append(bases, slices.DeleteFunc(slices.Clone(r.Parents), func(id item.ID) bool { return !slices.Contains(u.Erased, id) || slices.Contains(bases, id) })...)
+		}
+	}
+	if len(bases) == 0 || len(present) == 0 {
+		return nil
+	}
+	base, err := j.load(bases[0])
+	if err != nil {
+		return err
+	}
+	onto, err := j.load(present[len(present)-1])
+	if err != nil {
+		return err
+	}
+	gone, said, err := j.redactedSince(bases, base, onto)
+	if err != nil || !said {
+		return err
+	}
+	var boxes []redacted.Box
+	for _, id := range late[max(0, len(late)-redacted.MaxVersions):] {
+		if held, err := j.notes().Hold(id); err == nil {
+			boxes = append(boxes, held.Seal(gone))
+		} else if !isLost(err) {
+			return err
+		}
+	}
+	_, err = j.notes().Write(boxes)
+	return err
 }

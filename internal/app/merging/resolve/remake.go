@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"harborline/internal/content/document"
-	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -56,31 +55,6 @@ func (m *remaking) remake(save *draft) (r remade, err error) {
 	words, _, err := m.wording(r.own)
 	r.listable = cuts.In(words) == 0
 	return r, err
-}
-
-// blankRedacted takes the words that the present text has blanks for out of a run's unsent saves, wherever their texts or titles have them.
-func (j *joiner) blankRedacted(run *ownRun, fork []item.ID, onto *draft) error {
-	before, err := j.text(run.base)
-	if err != nil {
-		return unlessUnmergeable(err)
-	}
-	gone, err := j.redacted(string(before), run.base.Path, fork, onto)
-	if err != nil {
-		return unlessUnmergeable(err)
-	}
-	for _, save := range run.kept() {
-		if len(gone) == 0 || save.Version == run.sent {
-			continue
-		} else if text, err := j.text(save); unlessUnmergeable(err) != nil {
-			return err
-		} else if merge.Mergeable(text) && gone.In(string(text)) {
-			save.setText([]byte(gone.Blanked(string(text))))
-		}
-		if save.Path = gone.Blanked(save.Path); document.CheckPath(save.Path) != nil { // A blank can be longer than a name.
-			save.Path = onto.Path
-		}
-	}
-	return nil
 }
 
 // inPlace writes the saves again where they were, without what has been erased, and merges the last with the present text.
