@@ -52,7 +52,7 @@ func (p *pursuit) clear(ctx context.Context, done *work, patience, quietFor time
 			return again, over && err == nil, err
 		case len(intent.Steps) > 0:
 			if intent, err = again.withPlaces(intent); err != nil {
-				break
+				return again, false, err
 			} else if err = p.turn.Lock(ctx, struct{}{}); err == nil {
 				err = done.begin(intent)
 				p.turn.Unlock(struct{}{})

@@ -129,11 +129,12 @@ func (j *joiner) remakeAfterMove(moved vault.Entry, erased []item.ID) error {
 			continue
 		}
 		there, narrower, err := j.narrowerPlace(moved, authority.Write)
-		if run.isBeingTyped() {
+		switch {
+		case run.isBeingTyped():
 			return errTooEarly
-		} else if err != nil {
+		case err != nil:
 			return err
-		} else if !narrower {
+		case !narrower:
 			return j.blankLeftBehind(run, moved, erased)
 		}
 		first, err := j.load(run.unsent[0])
