@@ -16,3 +16,19 @@ const (
 	maxAssemblies     = 64
 	maxAssembledBytes = 8 << 20
 )
+
+// A relay's orders.
+const (
+	// maxOrders bounds those of one space, and one is dropped once no host has named it for forgetAfter. Its readers repeat it every second.
+	maxOrders   = 65536
+	forgetAfter = 30 * time.Second
+	// A host may owe firstWindow items, and more while each comes within promptWithin and a round trip. That is half of what a reader allows.
+	firstWindow  = 2
+	promptWithin = 200 * time.Millisecond
+	// A request is overdue after overdueAfter and two round trips. It is moved once it has taken farLonger times what another host last did.
+	overdueAfter = time.Second
+	farLonger    = 3
+	lookEvery    = overdueAfter / 4
+	// restFor is how long the slow host is then left alone, and how long a relay stays in touch with hosts that it no longer needs.
+	restFor = 10 * time.Second
+)

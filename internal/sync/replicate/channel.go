@@ -73,7 +73,6 @@ type channel struct {
 	pushBack   pushBack
 	follower   follower
 	feed       feed
-	forwarding forwarding
 }
 
 var errChannel = errors.New("a channel was opened twice, by the wrong side, or past the limit")
@@ -84,8 +83,7 @@ func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channe
 	c.intake.channel, c.receipts.channel, c.remnants.channel, c.keys.channel = c, c, c, c
 	c.compare.channel, c.backlog.channel, c.queue.channel, c.hints.channel = c, c, c, c
 	c.lag.channel, c.pushBack.channel, c.follower.channel, c.feed.channel = c, c, c, c
-	c.promises.channel, c.votes.channel = c, c
-	c.forwarding.channel, c.publicNews.channel = c, c
+	c.promises.channel, c.votes.channel, c.publicNews.channel = c, c, c
 	collect.Put(&l.channels, number, c)
 	c.wake()
 	return c

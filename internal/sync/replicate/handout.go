@@ -106,7 +106,7 @@ func (fd *feed) carrier() *channel {
 		return nil
 	}
 	for _, other := range fd.channel.space.channels {
-		if other.link.peer == fd.feeding.using && other.canCarry() {
+		if other.link.peer == fd.feeding.using && (other.opener || other.host) && other.canCarry() {
 			return other
 		}
 	}

@@ -308,7 +308,7 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.backlog.onWantBlobs(m)
 	case *protocol.NoBlobs:
 		c.space.backfill.onNoBlobs(c, m)
-		c.forwarding.onNoBlobs(m)
+		c.space.relay.onNoBlobs(c, m)
 	case *protocol.Preview:
 		c.space.previews.onPreview(c, m)
 	case *protocol.WantPreview:
@@ -348,7 +348,7 @@ func (c *channel) handleContent(m protocol.Message) error {
 	case *protocol.FeedFrom:
 		c.feed.onFeedFrom(m)
 	case *protocol.Forward:
-		c.forwarding.onForward(m)
+		c.space.relay.onForward(c, m)
 	case *protocol.Carry:
 		c.feed.onCarry(m)
 	case *protocol.Load:

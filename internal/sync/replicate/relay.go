@@ -3,14 +3,20 @@ package replicate
 import (
 	"slices"
 
+	"harborline/internal/sync/carry"
 	"harborline/internal/sync/protocol"
 )
 
 // A relay has a space's records and a host's lease, and passes that host's live versions on through the gate.
-// It keeps recent items in memory and stores none, gives no receipt and dials nobody. It first hears of a space when a host needs it.
+// It keeps recent items in memory and stores none, gives no receipt and dials only hosts. It first hears of a space when a host needs it.
 
 // relayer is a relay's part in a space.
-type relayer struct{ space *space }
+type relayer struct {
+	space  *space
+	orders carry.Orders[*channel]
+	// calling is set while it asks all the hosts for a backlog.
+	calling bool
+}
 
 // feedsRelay reports whether this is a relay's channel to a host that sends it versions.
 func (fd *feed) feedsRelay() bool {
@@ -20,8 +26,8 @@ func (fd *feed) feedsRelay() bool {
 // isNewsToRelay reports whether a relay would pass an item on, should it be genuine. Two hosts may both send it one.
 func (fd *feed) isNewsToRelay(m *protocol.Item) bool {
 	c := fd.channel
-	awaited := c.forwarding.waiting[m.Item.ID] != nil && m.Item.Kind.Carried() && m.Flags&protocol.Bare == 0
-	return fd.feedsRelay() && m.Item.Space == c.space.id && (awaited || c.link.n.carried.IsNews(m))
+	awaited := c.host && c.space.relay.orders.Has(m.Item.ID) && m.Item.Kind.Carried() && m.Flags&protocol.Bare == 0
+	return m.Item.Space == c.space.id && (awaited || fd.feedsRelay() && c.link.n.carried.IsNews(m))
 }
 
 // passOn sends a verified item to the readers that wait for it, or a live one to all.
@@ -37,7 +43,7 @@ func (p *relayer) passOn(m *protocol.Item, from *channel) error {
 	}
 	news := s.n.carried.IsNews(m)
 	s.n.carried.Add(s.n.now, m)
-	if from.forwarding.came(m); news {
+	if p.came(m, from); news {
 		s.spread(nil, m, from)
 	}
 	return nil
@@ -46,6 +52,7 @@ func (p *relayer) passOn(m *protocol.Item, from *channel) error {
 // resign drops the versions that are still to be passed on. A relay that is made a host must send only what it has
 // stored, and their readers have been told of them by their own hosts.
 func (p *relayer) resign() {
+	*p = relayer{space: p.space}
 	for _, c := range p.space.channels {
 		c.queue.dropPushes()
 	}

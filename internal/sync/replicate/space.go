@@ -247,6 +247,7 @@ func (s *space) tick() {
 	s.pushed.tick(s)
 	s.tickAges()
 	s.steering.tick()
+	s.relay.tick()
 	s.routes.tickPulse()
 	s.backfill.tick()
 	s.damage.tick(s)
