@@ -29,6 +29,10 @@ const (
 	overdueAfter = time.Second
 	farLonger    = 3
 	lookEvery    = overdueAfter / 4
-	// restFor is how long the slow host is then left alone, and how long a relay stays in touch with hosts that it no longer needs.
-	restFor = 10 * time.Second
+	// The slow host is then left alone for farLonger times as long. One that sends under trickleBytes in such a wait is silent.
+	trickleBytes = 2 << 10
+	// repeatAfter is when a request that could not be moved is made again.
+	repeatAfter = 10 * time.Second
+	// linger is how long a relay stays in touch with hosts that it no longer needs.
+	linger = 10 * time.Second
 )

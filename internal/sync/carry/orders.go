@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/base/collect"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/pace"
 	"harborline/internal/sync/protocol"
 )
 
@@ -36,12 +37,16 @@ type Waiter[P comparable] struct {
 type Host[P comparable] struct {
 	Peer      P
 	RoundTrip time.Duration
+	// Received counts the bytes that have come from it.
+	Received uint64
 }
 
 // Request says whom to ask for an item.
 type Request[P comparable] struct {
 	To       P
 	Priority protocol.Priority
+	// Recall is set if that host need no longer send it.
+	Recall bool
 }
 
 type order[P comparable] struct {
@@ -54,8 +59,8 @@ type order[P comparable] struct {
 	of              *account[P]
 	askedAt         time.Time
 	soon, askedSoon bool
-	// refused is set once a host has said that it lacks the item.
-	refused bool
+	// refused is set once a host has said that it lacks the item, and moved once a host has been too slow with it.
+	refused, moved bool
 }
 
 // account is what a relay remembers of one host.
@@ -67,24 +72,27 @@ type account[P comparable] struct {
 	// took is how long its last item was in coming, and askedAt is when it was last asked.
 	took               time.Duration
 	askedAt, restUntil time.Time
+	// cameAt is when it last brought an item, and heardAt when it was last found to have sent more than a trickle. It had then sent heard.
+	cameAt, heardAt time.Time
+	heard           uint64
 }
 
 // Add follows a host's word that a reader is to be sent an item. With [protocol.Sooner] it only hurries one that the reader awaits already.
-func (os *Orders[P]) Add(now time.Time, id item.ID, host, reader P, priority protocol.Priority) {
-	if priority == protocol.Sooner && !os.Awaits(id, reader) {
+func (t *Orders[P]) Add(now time.Time, id item.ID, host, reader P, priority protocol.Priority) {
+	if priority == protocol.Sooner && !t.Awaits(id, reader) {
 		return
 	}
-	o, soon := os.byID[id], priority != protocol.Later
+	o, soon := t.byID[id], priority != protocol.Later
 	if o == nil {
-		if len(os.byID) >= maxOrders {
+		if len(t.byID) >= maxOrders {
 			return
 		}
 		o = &order[P]{id: id}
-		collect.Put(&os.byID, id, o)
-		os.queue = append(os.queue, o)
+		collect.Put(&t.byID, id, o)
+		t.queue = append(t.queue, o)
 	}
 	if soon && !o.soon {
-		o.soon, os.urgent = true, append(os.urgent, o)
+		o.soon, t.urgent = true, append(t.urgent, o)
 	}
 	o.namedBy, o.namedAt = host, now
 	if i := o.placeOf(reader); i < 0 {
@@ -99,32 +107,32 @@ func (o *order[P]) placeOf(reader P) int {
 }
 
 // Has reports whether any reader awaits an item.
-func (os *Orders[P]) Has(id item.ID) bool { return os.byID[id] != nil }
+func (t *Orders[P]) Has(id item.ID) bool { return t.byID[id] != nil }
 
 // Awaits reports whether one reader does.
-func (os *Orders[P]) Awaits(id item.ID, reader P) bool {
-	return os.Has(id) && os.byID[id].placeOf(reader) >= 0
+func (t *Orders[P]) Awaits(id item.ID, reader P) bool {
+	return t.Has(id) && t.byID[id].placeOf(reader) >= 0
 }
 
 // Came follows the arrival of an item with its blobs, and returns the readers to send it to.
-func (os *Orders[P]) Came(now time.Time, id item.ID, from P) []Waiter[P] {
-	o := os.byID[id]
+func (t *Orders[P]) Came(now time.Time, id item.ID, from P) []Waiter[P] {
+	o := t.byID[id]
 	if o == nil {
 		return nil
 	}
 	if a := o.of; a != nil && a.Peer == from {
-		a.pace(now.Sub(o.askedAt))
+		a.pace(now, now.Sub(o.askedAt))
 	}
-	if now.Before(os.shortUntil) && !o.soon {
-		os.shortUntil = now.Add(restFor)
+	if now.Before(t.shortUntil) && !o.soon {
+		t.shortUntil = now.Add(linger)
 	}
-	os.remove(o)
+	t.remove(o)
 	return o.waiters
 }
 
 // pace widens the window while items come promptly, which doubles it in a round trip, and otherwise narrows it.
-func (a *account[P]) pace(took time.Duration) {
-	if a.took = took; took > promptWithin+a.RoundTrip {
+func (a *account[P]) pace(now time.Time, took time.Duration) {
+	if a.cameAt, a.took = now, took; took > promptWithin+a.RoundTrip {
 		a.window = max(1, a.window-1)
 	} else if 2*len(a.owes) > a.window {
 		a.window++
@@ -132,20 +140,20 @@ func (a *account[P]) pace(took time.Duration) {
 }
 
 // Refused follows a host's word that it will not send an item. If that host named it, the readers ask again.
-func (os *Orders[P]) Refused(id item.ID, from P) {
-	switch o := os.byID[id]; {
+func (t *Orders[P]) Refused(id item.ID, from P) {
+	switch o := t.byID[id]; {
 	case o == nil || o.of == nil || o.of.Peer != from:
 	case o.namedBy == from || o.refused:
-		os.remove(o)
+		t.remove(o)
 	default:
 		o.release()
-		o.refused, os.urgent = true, append(os.urgent, o)
+		o.refused, t.urgent = true, append(t.urgent, o)
 	}
 }
 
-func (os *Orders[P]) remove(o *order[P]) {
+func (t *Orders[P]) remove(o *order[P]) {
 	o.release()
-	delete(os.byID, o.id)
+	delete(t.byID, o.id)
 }
 
 func (o *order[P]) release() {
@@ -155,49 +163,52 @@ func (o *order[P]) release() {
 }
 
 // Short reports whether the relay should be in touch with all of the space's hosts.
-func (os *Orders[P]) Short(now time.Time) bool { return now.Before(os.shortUntil) }
+func (t *Orders[P]) Short(now time.Time) bool { return now.Before(t.shortUntil) }
 
 // Next returns when to call Ask if nothing else happens, or zero.
-func (os *Orders[P]) Next() time.Time { return os.lookAt }
+func (t *Orders[P]) Next() time.Time { return t.lookAt }
 
 // Ask makes the requests that are due. A host that is left out has gone, and others are asked for what it owed.
-func (os *Orders[P]) Ask(now time.Time, hosts []Host[P], request func(Request[P], item.ID)) {
-	os.update(hosts)
+func (t *Orders[P]) Ask(now time.Time, hosts []Host[P], request func(Request[P], item.ID)) {
+	t.update(hosts)
 	ask := func(o *order[P], a *account[P]) {
+		if o.of != nil && o.of != a && !o.soon { // An urgent one may be a live write, which the other readers are to get by the feed.
+			request(Request[P]{To: o.of.Peer, Recall: true}, o.id)
+		}
 		o.release()
 		o.of, o.askedAt, o.askedSoon, a.owes, a.askedAt = a, now, o.soon, append(a.owes, o), now
-		request(Request[P]{a.Peer, o.priority()}, o.id)
+		request(Request[P]{To: a.Peer, Priority: o.priority()}, o.id)
 	}
-	if !now.Before(os.lookAt) {
-		os.lookAt = now.Add(lookEvery)
-		os.inspect(now, ask)
+	if !now.Before(t.lookAt) {
+		t.lookAt = now.Add(lookEvery)
+		t.inspect(now, ask)
 	}
-	for _, o := range os.urgent {
+	for _, o := range t.urgent {
 		switch {
-		case os.byID[o.id] != o:
+		case t.byID[o.id] != o:
 		case o.of == nil:
-			if a := os.forUrgent(now, o); a != nil {
+			if a := t.forUrgent(now, o); a != nil {
 				ask(o, a)
 			} else {
-				os.queue = append(os.queue, o)
+				t.queue = append(t.queue, o)
 			}
 		case o.soon && !o.askedSoon:
 			o.askedSoon = true
-			request(Request[P]{o.of.Peer, protocol.Sooner}, o.id)
+			request(Request[P]{To: o.of.Peer, Priority: protocol.Sooner}, o.id)
 		}
 	}
-	for os.urgent = nil; len(os.queue) > 0; os.queue = os.queue[1:] {
-		if o := os.queue[0]; os.byID[o.id] == o && o.of == nil {
-			a := os.freest(now, func(a *account[P]) bool { return len(a.owes) < a.window && (a.Peer == o.namedBy || os.Short(now)) })
+	for t.urgent = nil; len(t.queue) > 0; t.queue = t.queue[1:] {
+		if o := t.queue[0]; t.byID[o.id] == o && o.of == nil {
+			a := t.freest(now, func(a *account[P]) bool { return len(a.owes) < a.window && (a.Peer == o.namedBy || t.Short(now)) })
 			if a == nil {
-				os.shortUntil = now.Add(restFor)
+				t.shortUntil = now.Add(linger)
 				return
 			}
 			ask(o, a)
 		}
 	}
-	if len(os.byID) == 0 && !os.Short(now) {
-		*os = Orders[P]{}
+	if len(t.byID) == 0 && !t.Short(now) {
+		*t = Orders[P]{}
 	}
 }
 
@@ -209,74 +220,80 @@ func (o *order[P]) priority() protocol.Priority {
 }
 
 // update brings the accounts in line with the hosts.
-func (os *Orders[P]) update(hosts []Host[P]) {
-	old := os.accounts
-	os.accounts = nil
+func (t *Orders[P]) update(hosts []Host[P]) {
+	old := t.accounts
+	t.accounts = nil
 	for _, h := range hosts {
 		a := &account[P]{window: firstWindow}
 		if i := slices.IndexFunc(old, func(a *account[P]) bool { return a.Peer == h.Peer }); i >= 0 {
 			a = old[i]
 			old = slices.Delete(old, i, i+1)
 		}
-		a.Host, os.accounts = h, append(os.accounts, a)
+		a.Host, t.accounts = h, append(t.accounts, a)
 	}
 	for _, gone := range old {
 		for _, o := range gone.owes {
 			if o.of = nil; o.soon {
-				os.urgent = append(os.urgent, o)
+				t.urgent = append(t.urgent, o)
 			}
 		}
-		os.queue = slices.Concat(gone.owes, os.queue)
+		t.queue = slices.Concat(gone.owes, t.queue)
 	}
 }
 
 // inspect forgets what no reader has asked for lately, and moves or repeats the requests that are overdue.
-func (os *Orders[P]) inspect(now time.Time, ask func(*order[P], *account[P])) {
-	for _, o := range os.byID {
+func (t *Orders[P]) inspect(now time.Time, ask func(*order[P], *account[P])) {
+	for _, o := range t.byID {
 		if now.Sub(o.namedAt) >= forgetAfter {
-			os.remove(o)
+			t.remove(o)
 		}
 	}
-	for _, slow := range os.accounts {
+	for _, slow := range t.accounts {
+		if slow.Received-slow.heard >= trickleBytes {
+			slow.heard, slow.heardAt = slow.Received, now
+		}
+		silent := now.Sub(slow.heardAt) >= overdueAfter
 		for _, o := range slices.Clone(slow.owes) {
-			waited := now.Sub(o.askedAt)
+			waited := now.Sub(pace.Later(o.askedAt, slow.cameAt))
 			if waited < overdueAfter+2*slow.RoundTrip {
 				break
 			}
-			os.shortUntil = now.Add(restFor)
+			t.shortUntil = now.Add(linger)
 			quicker := func(a *account[P]) bool {
 				return a != slow && !now.Before(a.restUntil) && len(a.owes) < a.window && farLonger*a.took < waited && (!o.refused || a.Peer == o.namedBy)
 			}
-			if a := os.freest(now, quicker); a != nil {
-				slow.window, slow.restUntil = 1, now.Add(restFor)
+			// Only silence moves it again. A large item would otherwise be begun by every host and finished by none.
+			if a := t.freest(now, quicker); a != nil && (silent || !o.moved) {
+				o.moved = true
+				slow.window, slow.restUntil = 1, now.Add(farLonger*waited)
 				ask(o, a)
-			} else if waited >= restFor { // The request may have been lost. A host does not queue an item twice.
-				ask(o, cmp.Or(os.accountOf(o.namedBy), slow))
+			} else if waited >= repeatAfter { // The request may have been lost. A host does not queue an item twice.
+				ask(o, cmp.Or(t.accountOf(o.namedBy), slow))
 			}
 		}
 	}
 }
 
-func (os *Orders[P]) accountOf(host P) *account[P] {
-	if i := slices.IndexFunc(os.accounts, func(a *account[P]) bool { return a.Peer == host }); i >= 0 {
-		return os.accounts[i]
+func (t *Orders[P]) accountOf(host P) *account[P] {
+	if i := slices.IndexFunc(t.accounts, func(a *account[P]) bool { return a.Peer == host }); i >= 0 {
+		return t.accounts[i]
 	}
 	return nil
 }
 
 // forUrgent returns the host that named an item, unless that is being left alone or has gone.
-func (os *Orders[P]) forUrgent(now time.Time, o *order[P]) *account[P] {
-	if a := os.accountOf(o.namedBy); a != nil && (o.refused || !now.Before(a.restUntil)) {
+func (t *Orders[P]) forUrgent(now time.Time, o *order[P]) *account[P] {
+	if a := t.accountOf(o.namedBy); a != nil && (o.refused || !now.Before(a.restUntil)) {
 		return a
 	}
-	return os.freest(now, func(*account[P]) bool { return true })
+	return t.freest(now, func(*account[P]) bool { return true })
 }
 
 // freest returns the suitable host that owes the least, and of equals the one whose turn it is. Those that are being left alone count only if all are.
-func (os *Orders[P]) freest(now time.Time, suits func(*account[P]) bool) (best *account[P]) {
+func (t *Orders[P]) freest(now time.Time, suits func(*account[P]) bool) (best *account[P]) {
 	awake := func(a *account[P]) bool { return !now.Before(a.restUntil) }
-	someAwake := slices.ContainsFunc(os.accounts, awake)
-	for _, a := range os.accounts {
+	someAwake := slices.ContainsFunc(t.accounts, awake)
+	for _, a := range t.accounts {
 		if awake(a) == someAwake && suits(a) && (best == nil || cmp.Or(len(a.owes)-len(best.owes), a.askedAt.Compare(best.askedAt)) < 0) {
 			best = a
 		}

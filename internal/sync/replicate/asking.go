@@ -187,7 +187,7 @@ func (a *asking) describe(c *channel) wants.Source[*channel] {
 		src.Tier, src.Relay = tierPrimary, s.routes.liveSource()
 		src.Received += src.Relay.link.port.Received()
 	case c == s.routes.primary && (s.routes.sharesHosts() || c.saysOutOfTouch()):
-		src.Tier = tierPrimary
+		src.Tier, src.Placing = tierPrimary, s.n.now.Before(s.routes.placedBy)
 	case c.host:
 		src.Tier = tierHost
 	default:

@@ -116,6 +116,12 @@ func (b *blobRows[P]) inspect(now time.Time, r *Ready[P]) {
 		b.takeBack(lapsed)
 		a.window, a.restUntil = minWindow, now.Add(silentFor)
 	}
+	// A host that has been left would send them itself, and so a copy for each of a crowd.
+	left := slices.DeleteFunc(b.askedOf(func(a *account[P]) bool { return a.aside }), func(row *blobRow[P]) bool { return !row.reminderDue(now) })
+	for _, row := range left {
+		request(&r.Recalled, Request[P]{To: row.of.Peer}, row.ID)
+	}
+	b.takeBack(left)
 	b.asked = slices.DeleteFunc(b.asked, func(row *blobRow[P]) bool {
 		if a := row.of; a != nil && a.mayHaveLost(now, row) {
 			row.remindedAt, row.remindAt = now, time.Time{}
@@ -128,8 +134,12 @@ func (b *blobRows[P]) inspect(now time.Time, r *Ready[P]) {
 
 // mayHaveLost reports whether it is time to repeat a request.
 func (a *account[P]) mayHaveLost(now time.Time, row *blobRow[P]) bool {
-	return !row.remindAt.IsZero() && !now.Before(row.remindAt) && a.Holds(row.Scope) ||
+	return row.reminderDue(now) && a.Holds(row.Scope) ||
 		a.relayed() && now.Sub(row.remindedAt) >= askAgainAfter+2*a.RoundTrip
+}
+
+func (row *blobRow[P]) reminderDue(now time.Time) bool {
+	return !row.remindAt.IsZero() && !now.Before(row.remindAt)
 }
 
 // lapsed reports whether to give up on a source. What it owes may be queued behind much else.

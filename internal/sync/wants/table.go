@@ -41,6 +41,8 @@ type Source[P comparable] struct {
 	Received uint64
 	// Relay sends blobs for it, if it has one. Nobody says so if that loses a request.
 	Relay P
+	// Placing is set while it is about to have one. Until then it is asked only for what a reader waits for.
+	Placing bool
 
 	// Patience is how long an item that it hints at may take to come by the usual way.
 	Patience time.Duration

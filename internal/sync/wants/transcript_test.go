@@ -120,7 +120,7 @@ func (p *player) describe(verb string, args []string) bool {
 		p.sources = slices.DeleteFunc(p.sources, func(s wants.Source[string]) bool { return s.Peer == args[0] })
 	case "source":
 		has := func(word string) bool { return slices.Contains(args, word) }
-		s := wants.Source[string]{Peer: args[0], Well: !has("unwell"), Usual: has("usual"), Binds: has("binds"), Delayed: has("delayed"),
+		s := wants.Source[string]{Peer: args[0], Well: !has("unwell"), Usual: has("usual"), Binds: has("binds"), Delayed: has("delayed"), Placing: has("placing"),
 			RoundTrip: 40 * time.Millisecond, Holds: func(authority.ScopeID) bool { return true }}
 		for _, arg := range args {
 			switch key, value, _ := strings.Cut(arg, "="); key {
@@ -223,6 +223,9 @@ func (p *player) ask() {
 	}
 	for _, q := range r.Items {
 		p.say("ask %s for %s", q.To, names(q.IDs))
+	}
+	for _, q := range r.Recalled {
+		p.say("%s need not send %s", q.To, names(q.IDs))
 	}
 	for _, q := range r.Blobs {
 		how := []string{"backlog", "current", "live", "read"}[q.Urgency]

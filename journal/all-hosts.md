@@ -1,0 +1,1 @@
+# A backlog leaves by all of a space's hosts
