@@ -1,1 +1,43 @@
 # A backlog leaves by all of a space's hosts
+
+## The problem
+
+On a quarter of the network, 99 devices in 100 were current 51 s after a heal, where the uplinks allow 20. The partition had left the largest space one host for 224 readers on 23 relays.
+A relay took a backlog only from its readers' host, so that host owed 23 copies of it beside its live writes, while the other four had finished.
+
+## The rule
+
+A relay asks for each item of one host that has room, and a host may owe only as many as it has lately sent promptly.
+What is urgent, or has been refused by another, is asked of the host that named it.
+A host that keeps an item waiting far longer than another would loses it to that one, and is left alone for a while.
+
+That is `carry.Orders`. A relay calls the other hosts only once its own has had no room, and lets them go 10 s after its last use for them. No message is new, and no reader moves.
+A host that is cut off is given two items at most, and loses them after a second. A host of an earlier version refuses, and the relay asks its own.
+
+A reader still goes back to its usual host 10 to 40 s after the heal. It used to go on asking the one that it had left, which no longer had a relay for it. Now it takes its requests along, and gives the new host 500 ms to name a relay.
+
+## Measured
+
+The simulation had 5 hosts, 36 relays and 240 readers on 16 Mbit/s, with 1.6 writes of 44 KB a second. One host and half of the rest were cut off for 40 s.
+Cells are the seconds until 99% of the slower side were current. Each is one run, and a change sends a run down another path.
+
+| | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Before | 19.8 | 35.8 | 45.8 | 41.2 |
+| Relays ask all hosts, and move whatever is a second late | 13.0 | 21.2 | 27.4 | 12.9 |
+| The slow host is also told to skip it, and readers take their requests along | 15.1 | 25.9 | 26.4 | 14.8 |
+| **An item is moved once, unless its host is silent** | **15.7** | **24.4** | **26.4** | **14.6** |
+| It is moved only if its host is silent | 14.1 | 26.5 | 30.5 | 19.0 |
+| The third row, and readers with a backlog go back in 1 to 4 s | 11.7 | 18.9 | 13.9 | 14.5 |
+
+On whole peers, with the study's `lopsided-heal.json` and seed 8, the lone host's side took 46.9 s before and 23.7 s with the second row. New writes there took 21.0 and 2.4 s at p99. The other side went from 13.6 to 19.0 s.
+
+## What failed
+
+- **Moving every late request.** An item of 214 KB takes over a second on a full uplink. Each host in turn began it and was told to skip it, for 10 s.
+- **Going back early.** It gains in the simulation, because it happens to spread readers over more relays. On whole peers it gave 24.4 s against 23.7, and new writes took 5.7 s against 2.4.
+  Readers that reach their usual host before that has their side's writes also upload them: 16 MB on one seed. `experiments/heal/return-early.patch` has it.
+
+## What is left
+
+The slow seeds now wait for relays, and not for hosts. A lone host can feed only ten relays, so each has twelve readers and is full, while others are two thirds idle.
