@@ -29,7 +29,7 @@ type commitment struct {
 	taken float64
 	// standingBy counts the copies that a relay is ready to send in spaces that are quiet.
 	standingBy int
-	// crowds counts those that it hosts, and has called relays for.
+	// crowds counts those that it hosts, and could not serve without relays.
 	crowds int
 }
 
@@ -56,7 +56,10 @@ func (st *steering) others() commitment {
 
 func (st *steering) commit() {
 	traffic := st.traffic.Traffic(st.space.n.now)
-	if st.committed = (commitment{crowds: min(1, len(st.relays))}); traffic != (tree.Traffic{}) {
+	if st.committed = (commitment{}); st.capacity.Crowd(traffic, len(st.space.channels)) {
+		st.committed.crowds = min(1, len(st.relays))
+	}
+	if traffic != (tree.Traffic{}) {
 		st.committed.taken = traffic.Rate * float64(st.copies())
 	} else if st.space.relaying {
 		st.committed.standingBy = st.copies()

@@ -84,6 +84,12 @@ func (s *Steady) Read(now time.Time, reading float64) float64 {
 	return s.capacity
 }
 
+// Crowd reports whether so many readers are more than the uplink could serve by itself.
+// Fewer need no reserve: nearly every peer hosts such a space, and all would keep readers away that they have room for.
+func (s *Steady) Crowd(t Traffic, readers int) bool {
+	return float64(readers)*t.Rate > cmp.Or(s.capacity, narrowBelow)
+}
+
 // Unmeasured returns the capacity to plan with for an uplink that has never been found full, from the most that it has been seen to carry.
 // That may be little only because little was offered, which is no reason to take it for narrow.
 func Unmeasured(seen float64) float64 {

@@ -44,8 +44,9 @@ func (p Problem) cost(s Shape) (wait, use float64) {
 	relays := p.relays(used)
 	own := relays + p.Readers - s.carried()
 	wait, use = p.Own.seconds(p.Traffic, own), p.Own.use(p.Traffic, own)
+	first := Load{Capacity: p.Own.Capacity, Copies: p.Own.Copies} // The carriers' copies pass those for other spaces' readers.
 	for _, i := range used {
-		wait = max(wait, feedShare*p.Own.seconds(p.Traffic, relays)+p.Carriers[i].passOn(p.Traffic, s[i]))
+		wait = max(wait, feedShare*first.seconds(p.Traffic, relays)+p.Carriers[i].passOn(p.Traffic, s[i]))
 		use = max(use, p.Carriers[i].use(p.Traffic, s[i]))
 	}
 	return wait, use
