@@ -233,3 +233,15 @@ func TestAHostThatKnowsOnlyAFullRelayCallsOthers(t *testing.T) {
 		t.Errorf("it calls %v", call)
 	}
 }
+
+// The copies for carriers pass those of other spaces, so a write waits behind those once, with carriers or without.
+func TestAHostUsesRelaysThatAreAsBusyAsItself(t *testing.T) {
+	p := problem(Traffic{Size: 40e3, Rate: 30e3}, 40, 8)
+	p.Own.Taken = 0.4 * uplink
+	for i := range p.Carriers {
+		p.Carriers[i].Taken = p.Own.Taken
+	}
+	if s := step(&Tree{}, 0, &p); p.Kept > 10 {
+		t.Errorf("the shape is %v", s)
+	}
+}
