@@ -18,7 +18,9 @@ A second look found more. A put failed whenever a colleague saved during its upl
 - Asking about every put that brings words back. A program that sets a field back and forth would stop working.
 - Counting every read as a download. The editor and any script read the current text all the time, so the latest read says nothing of the file.
 
-**Not covered.** A file that was downloaded on another device or through a pipe, or is put as a new document under another file name. Nor is one whose whole document has been erased, since its name must then be forgotten.
+**Not covered.** A file that was downloaded on another device or through a pipe, or is put as a new document under another file name.
+
+**If the whole document has been erased,** its name must be forgotten, and the same tester's put brought the text back. The record now keeps the file's extension beside the document's ID. If a colleague erased it, a put of that type is asked about unless it goes to a document that the user has kept or written. One yes ends that, or every new file would be asked about for good. So a yes for an unrelated file leaves the download unguarded. A few bits of the name would aim better, but would confirm a guess at it. The test is `TestAPutIsAskedAboutOnceAColleagueHasErasedAWholeDownload`.
 
 **Test.** `TestAPutOfAnOldDownloadIsAskedAbout`: five events, each for prose, a table and a Word file.
 

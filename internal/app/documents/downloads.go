@@ -36,10 +36,18 @@ type upload struct {
 	// head is the start of content, once that has been needed. file describes it.
 	head []byte
 	file *revival.File
+	// erased are as [Service.erasedDownloads] returns them, for a file at path.
+	erased []vault.Doc
+	path   string
 }
 
 // pass takes the content through the guard. A yes that was given for its readers or its metadata does not answer for what it brings back.
 func (u *upload) pass(ctx context.Context, in vault.Scope, doc schema.Doc, w *vault.Write, opts schema.WriteOptions) (passed audience.Passed, err error) {
+	if opts.Base == "" {
+		if err = u.findErased(in, *w); err != nil {
+			return passed, err
+		}
+	}
 	var doubts []schema.Warning
 	if opts.Base == "" && !opts.BringBack && opts.Answers != schema.QuestionBringBack {
 		if doubts, err = u.doubts(ctx, in, w); err != nil {
@@ -95,6 +103,9 @@ func (u *upload) doubts(ctx context.Context, in vault.Scope, w *vault.Write) ([]
 		} else if q != nil {
 			return []schema.Warning{{Kind: schema.WarnHidden, Field: "it may be from an earlier download", Value: q.String()}}, nil
 		}
+	}
+	if len(u.erased) > 0 {
+		return []schema.Warning{{Kind: schema.WarnHidden, Field: "a colleague has erased a document that you downloaded from here", Value: revival.MayBeErased}}, nil
 	}
 	return nil, ctx.Err()
 }

@@ -55,7 +55,8 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		if err := audience.CheckSize(in, opts.Size); err != nil {
 			return vault.Entry{}, err
 		}
-		passed, err := (&upload{Service: s, content: content, piped: opts.Size == 0}).pass(ctx, in, doc, &w, opts)
+		file := &upload{Service: s, content: content, piped: opts.Size == 0}
+		passed, err := file.pass(ctx, in, doc, &w, opts)
 		if err != nil {
 			return vault.Entry{}, err
 		}
@@ -63,6 +64,7 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		written, err := s.Vault.Put(ctx, in, w, passed.Content)
 		if err == nil && s.Handouts.AnyKept() {
 			s.notePut(written)
+			file.noteAnswered()
 		}
 		return written, err
 	})

@@ -51,6 +51,8 @@ type Service struct {
 	Guests     *guests.Service
 	Erasing    *erasing.Service
 	Search     func(context.Context, schema.SearchRequest) (schema.SearchResult, error)
+	// Aliases returns the services of the identities under which this person meets sources.
+	Aliases func() []*Service
 
 	// turn lets one redaction be carried out at a time.
 	turn await.Locks[struct{}]
@@ -234,7 +236,9 @@ func (s *survey) others(preview bool) (list []schema.RedactionPlace) {
 			})
 		}
 	}
-	if more := found.Total - len(found.Hits) + found.Unread; more > 0 || err != nil {
+	left, unread := s.leftWithSources(preview)
+	list = append(list, left...)
+	if more := found.Total - len(found.Hits) + found.Unread + unread; more > 0 || err != nil {
 		list = append(list, schema.RedactionPlace{
 			Relation: schema.RelationNone, Part: schema.PartUnread, Count: max(1, more), Fate: schema.FateStays,
 			Summary: "More documents may have the words, which were not made from this story. A search lists them.",

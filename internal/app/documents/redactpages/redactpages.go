@@ -98,7 +98,7 @@ func (s Service) Redact(ctx context.Context, req schema.RedactPagesRequest) (out
 	if err != nil {
 		return out, explain(err)
 	}
-	opts.Size = int64(len(redacted))
+	opts.Size = 0 // It is no file of the user's, and so is not taken for an old download.
 	return s.Documents.Put(ctx, to, bytes.NewReader(redacted), opts)
 }
 

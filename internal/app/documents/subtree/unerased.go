@@ -11,6 +11,7 @@ import (
 
 // An erasure leaves nothing to compare a file with, so an import asks about every new one. A document has links instead:
 // it may bring an erased one back only if they tie the two, through any number of copies and moves at either place.
+// One that is listed where its copy goes brings nothing back.
 
 // unerased returns the paths of the copies whose originals no link ties to what has been erased where they go.
 // It has none of another identity's, since those have no links, and none if some links cannot be read.
@@ -21,7 +22,7 @@ func (c copying) unerased(originals []original) map[string]bool {
 		return nil
 	}
 	ties, read := map[item.ResourceID][]item.ResourceID{}, map[vault.Scope]bool{}
-	own := map[string]item.ResourceID{}
+	own, paths := map[string]item.ResourceID{}, map[string]bool{}
 	for _, o := range originals {
 		side := c.sides[o.Scope]
 		if side.Door != c.target.Door {
@@ -30,6 +31,8 @@ func (c copying) unerased(originals []original) map[string]bool {
 		at, err := side.Finder.Find(ref(o.Document))
 		if err != nil {
 			return nil
+		} else if paths[o.to] = at.Scope == c.target.scope; paths[o.to] {
+			continue
 		}
 		for _, in := range []vault.Scope{at.Scope, c.target.scope} {
 			if read[in] {
@@ -54,7 +57,6 @@ func (c copying) unerased(originals []original) map[string]bool {
 			}
 		}
 	}
-	paths := map[string]bool{}
 	for path, resource := range own {
 		paths[path] = !erased[resource]
 	}

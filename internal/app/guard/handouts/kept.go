@@ -1,17 +1,19 @@
 package handouts
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"hash/maphash"
 	"math"
 	"path"
+	"strings"
 
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
-// An edited file no longer begins as its handout did. So a version that the user keeps as a file is also recorded under two heads
-// that are made from no content: one for its document, and one for its name. The first confirms no guess, and outlasts an erasure.
+// An edited file no longer begins as its handout did. So a version that the user keeps as a file is also recorded under three heads
+// that are made from no content: for its document, for that and its file type, and for its name. The first two confirm no guess, and outlast an erasure.
 
 func headOfDocument(resource item.ResourceID) Head {
 	return sha256.Sum256(append([]byte("\x00kept document\x00"), resource[:]...))
@@ -21,12 +23,40 @@ func headOfName(name string) Head {
 	return sha256.Sum256([]byte("\x00kept name\x00" + path.Base(name)))
 }
 
-func (h Handout) isOfDocument() bool { return h.Head == headOfDocument(h.Resource) }
+// headOfType is that of the document, with the file's extension at its end. One that is long or has a capital may be a name, and counts as none.
+func headOfType(resource item.ResourceID, name string) Head {
+	head, ext := headOfDocument(resource), path.Ext(name)
+	if len(ext) > typeSize || ext != strings.ToLower(ext) {
+		ext = ""
+	}
+	tail := head[len(head)-typeSize:]
+	clear(tail)
+	copy(tail, ext)
+	return head
+}
+
+func (h Handout) isOfDocument() bool {
+	head := headOfDocument(h.Resource)
+	return bytes.HasPrefix(h.Head[:], head[:len(head)-typeSize])
+}
 
 // NoteKept records that the user has a version as a file. It fails as [Record.Note] does.
 func (r *Record) NoteKept(version vault.Entry) error {
 	from := Origin{Doc: vault.Doc{Scope: version.Scope, Resource: version.Resource}, Version: version.Version}
-	return r.note(Handout{from, headOfDocument(from.Resource)}, Handout{from, headOfName(version.Path)})
+	return r.note(Handout{from, headOfDocument(from.Resource)}, Handout{from, headOfName(version.Path)},
+		Handout{Origin{Doc: from.Doc}, headOfType(from.Resource, version.Path)})
+}
+
+// KeptOfType reports whether the user has had a document as a file of a path's type, and has not answered for that since.
+func (r *Record) KeptOfType(resource item.ResourceID, name string) (bool, error) {
+	kept, answered := false, false
+	err := r.each(headOfType(resource, name), func(from Origin) { kept, answered = true, answered || from.Inexact })
+	return kept && !answered, err
+}
+
+// NoteAnswered records that the user has been asked about a file of a path's type that may have been an erased document, and has said yes.
+func (r *Record) NoteAnswered(doc vault.Doc, name string) error {
+	return r.note(Handout{Origin{Doc: doc, Inexact: true}, headOfType(doc.Resource, name)})
 }
 
 // AnyKept reports whether [Record.Kept] may find anything.

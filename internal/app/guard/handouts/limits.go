@@ -9,6 +9,8 @@ const (
 	MinSize = 16
 	// maxAlike is how many handouts of one scope with the same start are told apart. Any more count as one that nothing excuses.
 	maxAlike = 16
+	// typeSize is the longest extension, with its dot, that is kept of an erased file's name.
+	typeSize = 5
 	// reserve is the room that the log takes on the disk ahead of what it has written.
 	reserve = 64 << 10
 )
