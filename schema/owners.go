@@ -53,7 +53,7 @@ type ApplyRequest struct {
 	Texts []string `json:"texts"`
 	// Recovery is the heir's recovery file or secret. It goes with shares.
 	Recovery string `json:"recovery,omitempty"`
-	// Offline is as in [OwnersRequest].
+	// Offline is as in [OwnersRequest]. It also lets the change undo a choice of hosts that a leaving owner made after the proposal.
 	Offline bool `json:"offline,omitempty"`
 	Waiting
 }

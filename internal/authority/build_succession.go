@@ -70,17 +70,29 @@ func (g *Graph) CarryOver(signer *identity.Device, enacted []*Record) ([]*Record
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	after, err := g.Revised(g.IsVoid, nil)
-	for _, r := range enacted {
-		if err == nil {
-			err = after.Add(r)
-		}
-	}
+	after, err := g.with(enacted)
 	if err != nil || after.Membership(signer.ID()) != Member {
 		return nil, err
 	}
 	records, _, err := after.Reissue(signer, ids)
 	return records, err
+}
+
+// UndoesHosts reports whether the records of [Graph.Enact] would put the roster in force out of it (rule 18).
+func (g *Graph) UndoesHosts(enacted []*Record) (bool, error) {
+	after, err := g.with(enacted)
+	return err == nil && after.Roster().ID() != g.Roster().ID(), err
+}
+
+// with returns a copy of the graph that has some more records.
+func (g *Graph) with(records []*Record) (*Graph, error) {
+	after, err := g.Revised(g.IsVoid, nil)
+	for _, r := range records {
+		if err == nil {
+			err = after.Add(r)
+		}
+	}
+	return after, err
 }
 
 // Enacted returns the held record that put a proposal into force, or nil.

@@ -28,7 +28,7 @@ func (g *Graph) HasKept(id identity.DeviceID, on ScopeID, level Level, grants []
 	return g.DeviceLevel(id, on) >= level && g.Entitled(id, on, level, g.inherited(id, on, level, grants), g.Heads())
 }
 
-// inherited returns some grants, each replaced by its last heir.
+// inherited returns some grants, each replaced by its last heir, or the succession whose seat has taken their place.
 func (g *Graph) inherited(id identity.DeviceID, on ScopeID, level Level, grants []RecordID) []RecordID {
 	s, want, ok := g.goal(on, level)
 	var named []*grant
@@ -41,7 +41,11 @@ func (g *Graph) inherited(id identity.DeviceID, on ScopeID, level Level, grants 
 	}
 	for _, e := range g.enrolmentsOf(id) {
 		if g.suffices(named, e.person, s, want) {
-			return grantIDs(g.inheritedRoute(named, e.person, s, want))
+			route := g.inheritedRoute(named, e.person, s, want)
+			if seat := g.seatAfter(route, e.person); seat != nil {
+				return []RecordID{g.recordOf(seat.term).id}
+			}
+			return grantIDs(route)
 		}
 	}
 	for i, x := range named {

@@ -1,7 +1,5 @@
 package authority
 
-import "slices"
-
 // lastDay returns the first date that ends x or one of its ancestors. Whatever says when access ends uses it.
 func (g *Graph) lastDay(x *grant) EndDate {
 	if !g.dated {
@@ -72,25 +70,4 @@ func later(a, b EndDate) EndDate {
 		return b
 	}
 	return a
-}
-
-// ledToASeat reports whether x's holder was made an owner, under rule set 5, while x was live. What they go on doing by x, as a device
-// that has not heard does, is then theirs by right. So honest peers end x neither by a date nor with the grant above it.
-func (g *Graph) ledToASeat(x *grant) bool {
-	return x.to != nil && slices.ContainsFunc(x.to.seats, func(s *seat) bool {
-		return !s.term.void && slices.ContainsFunc(s.term.cuts, func(c *cut) bool {
-			known := g.pastOf(c.at)
-			return c.record.Rules() != 0 && known.has(x.at) && !g.deadIn(x, known) && !x.to.ownerIn(g.pastOf(x.at))
-		})
-	})
-}
-
-// seatedBelow returns the children of x that a cut of it keeps, since they led to a seat.
-func (g *Graph) seatedBelow(x *grant) (ids []RecordID) {
-	for child := x.child; child != nil && len(g.terms) > 1; child = child.sibling {
-		if child.live() && g.ledToASeat(child) {
-			ids = append(ids, child.record.id)
-		}
-	}
-	return ids
 }

@@ -227,17 +227,19 @@ func (c *cut) leavesTheSayOf(x *grant) bool {
 		(c.successor.level == Admin || x.level != Admin && (!x.ofTeam() || c.successor.record.Team() == x.record.Team()))
 }
 
-// endersOfSay yields the cuts that end the right to cut by x, given those that kill it (rule 26).
+// endersOfSay yields the cuts that end the right to cut by x, given those that kill it (rules 26 and 27).
 func (g *Graph) endersOfSay(x *grant, killers iter.Seq[*cut]) iter.Seq[*cut] {
-	if g.newTerms.replacements[x] == nil {
+	if x == nil || g.newTerms.replacements[x] == nil && !g.ledToASeat(x) {
 		return killers
 	}
 	return func(yield func(*cut) bool) {
 		var passed []*cut
 		judge := func(c *cut, of *grant) bool {
-			if !c.leavesTheSayOf(of) {
+			switch {
+			case g.leavesASeat(c, of):
+			case !c.leavesTheSayOf(of):
 				return yield(c)
-			} else if !slices.Contains(passed, c) {
+			case !slices.Contains(passed, c):
 				passed = append(passed, c)
 			}
 			return true

@@ -11,4 +11,13 @@ Making a seat an heir in the rules was the other way. It would change the fence 
 
 **Test.** `TestSomeoneWhoIsMadeAnOwnerKeepsWhatTheyDidByTheirGrant`.
 
-**What is left.** A cut two or more steps above her grant still ends it, and so does the retirement of the device that made it, unless that keeps it.
+## Cuts further up
+
+That fix kept her grant only when the cut was of her inviter. The removal of her inviter's inviter, a suspension, a revoke of the grant itself and the retirement of the device that made it still set her work aside.
+
+**Fix.** Her seat is now the heir of her grant, where the succession names rule set 5 and every cut that ended the grant had seen it. Her versions then count as the seat's, and by rule 27 her removals are not late. The mark keeps the released sets as they were.
+Sparing her grant at any depth was the other way. A cut lists only children, so the cascade and each walk up a chain would have had to change.
+
+**Test.** `TestWhatANewOwnerDidByHerGrantOutlastsEveryCutThatHadSeenHerSeat`, `TestANewOwnersOfflineWorkOutlastsTheRemovalOfThoseAboveHer` and `TestModelAgreesWithTheProductOnPromotionsInAnyOrder`. All three fail without the fix.
+
+**Cost.** Nothing for someone who was never an owner. A cut that had not seen the promotion still wins, and people whom she let in by the old grant fall with a cut two steps up, as they do with any heir.

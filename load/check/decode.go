@@ -41,6 +41,7 @@ func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
 	}
 	m.Team, m.Lifts, m.MemberList = r.Team(), r.Lifts(), r.Followed()
 	m.ListsGrants, m.Successor = r.Kind() == authority.KindGrant && r.Heritable(), r.Successor()
+	m.Promotes = r.Kind() == authority.KindSuccession && r.Rules() != 0
 	if s := r.Suspension(); s != nil {
 		m.MemberList, m.Suspension = s.List, s.Number
 	}

@@ -161,7 +161,7 @@ func (a ownerApproveCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 type ownerApplyCmd struct {
 	Texts        []string `arg:"" name:"approval" help:"What the approvers or trustees sent you."`
 	RecoveryFile string   `placeholder:"FILE" help:"With shares: your recovery file. With -, type the secret."`
-	Offline      bool     `help:"Go ahead although the space's hosts are out of reach."`
+	Offline      bool     `help:"Go ahead although the space's hosts are out of reach, or this undoes a leaving owner's choice of them."`
 	waitingFlags
 }
 

@@ -102,12 +102,12 @@ func (s *Space) leavesSay(cut, grant *Node) bool {
 		(successor.Level == Admin || successor.CanShare && grant.Level != Admin && (grant.Team == ID{} || grant.Team == successor.Team))
 }
 
-// endsSay reports whether a cut ends the right to cut by a grant (rules 4 and 26).
+// endsSay reports whether a cut ends the right to cut by a grant (rules 4, 26 and 27).
 func (s *Space) endsSay(cut, grant *Node) bool {
 	var from func(grant, after *Node) bool
 	from = func(grant, after *Node) bool {
-		return s.kills(cut, grant) && (!s.leavesSay(cut, grant) || from(s.byID[cut.Successor], cut)) || s.anyCutBefore(cut, func(earlier *Node) bool {
-			return s.leavesSay(earlier, grant) && s.kills(earlier, grant) && (after == nil || s.hasSeen(earlier, after)) && from(s.byID[earlier.Successor], earlier)
+		return s.kills(cut, grant) && !s.leavesSeat(cut, grant) && (!s.leavesSay(cut, grant) || from(s.byID[cut.Successor], cut)) || s.anyCutBefore(cut, func(earlier *Node) bool {
+			return s.leavesSay(earlier, grant) && s.kills(earlier, grant) && !s.leavesSeat(earlier, grant) && (after == nil || s.hasSeen(earlier, after)) && from(s.byID[earlier.Successor], earlier)
 		})
 	}
 	return from(grant, nil)

@@ -65,6 +65,16 @@ func (s *Space) successionTouches(cut, grant *Node) bool {
 	return dropped && !slices.ContainsFunc(s.terms, func(same *Node) bool { return same.Term == cut.Term && grant.hasSeen(same) })
 }
 
+// leavesSeat reports whether a cut knew the holder of a grant to have been made an owner while that was live (rule 27).
+func (s *Space) leavesSeat(cut, grant *Node) bool {
+	if grant.isToScope() || s.byOwner(grant, grant.Person) {
+		return false
+	}
+	return slices.ContainsFunc(s.seats(grant.Person, func(term *Node) bool { return term == cut || cut.hasSeen(term) }), func(term *Node) bool {
+		return term.Promotes && s.Past([]ID{term.ID}).Live(grant)
+	})
+}
+
 // OwnersDevice reports whether a device is live and its person owns the space.
 func (v *View) OwnersDevice(device ID) bool {
 	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool { return v.Live(d) && v.Owner(d.Person) })

@@ -67,6 +67,8 @@ type Record struct {
 	// Term is the same for successions that differ only in their Approvers. A genesis has one too.
 	Term               ID
 	Follows, Approvers []ID
+	// Promotes is set on a succession that names a rule set.
+	Promotes bool
 	// Person is whose device a genesis, device or retire record is about, the
 	// audience of a grant to a person, or whom a remove cuts.
 	Person ID

@@ -28,7 +28,7 @@ func (s *Service) handOverAndEnact(ctx context.Context, p proposal, offline bool
 		if g.Enacted(p.record) != nil || !s.leaves(g, p) {
 			return nil, nil
 		}
-		return g.Enact(s.Device, p.record, p.approvals, p.cards) // Signing it again gives the same bytes.
+		return s.sign(g, p, offline) // Signing it again gives the same bytes.
 	})
 	if err == nil && succession != nil {
 		err = s.handOver(ctx, p, succession[0].Enactment(), offline, time.Duration(w.Timeout))
@@ -36,7 +36,7 @@ func (s *Service) handOverAndEnact(ctx context.Context, p proposal, offline bool
 	if err != nil {
 		return schema.OwnerChange{}, err
 	}
-	return s.enact(ctx, p, w)
+	return s.enact(ctx, p, offline, w)
 }
 
 // handOver gives the keys, if this device's person leaves. Unless offline is set, it waits until they are saved.

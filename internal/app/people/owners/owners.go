@@ -252,15 +252,29 @@ func (s *Service) Apply(ctx context.Context, req schema.ApplyRequest) (schema.Ow
 	return s.handOverAndEnact(ctx, p, req.Offline, req.Waiting)
 }
 
+// sign returns the records that put a proposal into force. One that has not seen the hosts which a leaving owner chose would undo that choice.
+// With offline it may, or an owner could keep their seat by choosing again after each proposal.
+func (s *Service) sign(g *authority.Graph, p proposal, offline bool) ([]*authority.Record, error) {
+	all, err := g.Enact(s.Device, p.record, p.approvals, p.cards)
+	if err != nil || offline {
+		return all, err
+	}
+	if undoes, err := g.UndoesHosts(all); err != nil || !undoes {
+		return all, err
+	}
+	return nil, schema.Errorf(schema.CodeConflict, "nothing was changed: an owner who is to leave has chosen other hosts since that was proposed, and this would undo that").
+		WithHint("propose it again to keep them; if you do not trust them, pass --offline, and the space goes back to the hosts that it had")
+}
+
 // enact adds the succession, unless it is held already, and waits until it is confirmed.
-func (s *Service) enact(ctx context.Context, p proposal, w schema.Waiting) (schema.OwnerChange, error) {
+func (s *Service) enact(ctx context.Context, p proposal, offline bool, w schema.Waiting) (schema.OwnerChange, error) {
 	space, out := p.record.Space(), s.describe(p) // while this device can still read the names
 	var succession *authority.Record
 	unfinished := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
 		if succession = g.Enacted(p.record); succession != nil {
 			return nil, nil
 		}
-		all, err := g.Enact(s.Device, p.record, p.approvals, p.cards)
+		all, err := s.sign(g, p, offline)
 		if err != nil {
 			return nil, err
 		}

@@ -94,7 +94,7 @@ func (s *Service) Decree(ctx context.Context, space authority.SpaceID, charter a
 		return schema.OwnerChange{}, err
 	}
 	p.approve(key)
-	out, err := s.enact(ctx, p, w)
+	out, err := s.enact(ctx, p, false, w)
 	out.Removed, out.Approved = nil, nil // these are aliases, which mean nothing to the user
 	return out, err
 }
