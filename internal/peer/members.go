@@ -18,6 +18,7 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
@@ -36,7 +37,7 @@ func (p *Peer) wireMembers(files members.Files) error {
 	}
 	*p.enforcer = members.Enforcer{
 		Device: p.device, Mesh: p.mesh, Node: p.node, Life: p.life, Ledger: p.ledger, Due: p.enforcer.Due,
-		Hosted: p.hostedAndKept, IsListedAgain: p.Members.IsListedAgain,
+		Joined: p.Members.Joined, Hosted: p.hostedAndKept, IsListedAgain: p.Members.IsListedAgain,
 	}
 	p.Access.Lifts, p.Spaces.MemberList = p.Members.Lifts, p.Members.Joined
 	p.Joining.OwnListing, p.Joining.Vouches = p.Members.OwnListing, p.Members.Vouches
@@ -72,6 +73,22 @@ func (p *Peer) tellMembers(e replicate.Event) {
 		if e.Kind == replicate.FreshnessChanged && p.Members.OwesFollowing(e.Space) {
 			p.upkeep.Mark(e.Space)
 		}
+	}
+}
+
+type dialFunc = func(context.Context, authority.SpaceID, identity.DeviceID) (*gate.Port, error)
+
+// cleared returns a dial that hands its connection over only once [members.Enforcer.Clear] allows that.
+func (p *Peer) cleared(dial dialFunc) dialFunc {
+	return func(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (*gate.Port, error) {
+		port, err := dial(ctx, space, device)
+		if err != nil {
+			return nil, err
+		} else if err := p.enforcer.Clear(ctx, device); err != nil {
+			port.Close()
+			return nil, err
+		}
+		return port, nil
 	}
 }
 

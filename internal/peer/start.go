@@ -236,8 +236,8 @@ func (p *Peer) openStore() (err error) {
 		Archive:      old,
 		ArchiveBatch: p.config.ArchiveBatch,
 		MustRestart:  p.everyday().restart.Ring,
-		Dial:         p.reach.Dial,
-		DialDirectly: p.reach.DialDirectly,
+		Dial:         p.cleared(p.reach.Dial),
+		DialDirectly: p.cleared(p.reach.DialDirectly),
 		Admit:        p.takesOn,
 		Hosted:       func(space authority.SpaceID) bool { return slices.Contains(p.home.Settings.Get().Hosted, space) },
 		FailTogether: func(a, b identity.DeviceID) bool {
@@ -421,7 +421,9 @@ func (p *Peer) newSettleWatcher() *resolve.Watcher {
 // serveCaller syncs with a peer that dialled this one, until the connection ends.
 func (p *Peer) serveCaller(port *gate.Port) {
 	p.reach.NoteMatch(port.Peer())
-	p.node.Serve(port)
+	if p.enforcer.Clear(p.life.Ctx, port.Peer()) == nil {
+		p.node.Serve(port)
+	}
 }
 
 func (p *Peer) settler() resolve.Settler {

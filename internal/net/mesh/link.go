@@ -148,8 +148,8 @@ func (l *link) ping(ctx context.Context) error {
 	l.mu.Unlock()
 	r, err := l.call(ctx, &request{Ping: new(outline), Had: had})
 	if err == nil {
-		l.pinged.Store(&sent)
 		l.mesh.members.heard(l, r.MemberList)
+		l.pinged.Store(&sent)
 		l.outline.Store(uint64(r.Digest))
 	}
 	return err

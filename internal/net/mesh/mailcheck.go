@@ -50,7 +50,7 @@ func (m *Mesh) AwaitList(ctx context.Context, peer identity.DeviceID) error {
 		first, _ := m.resident.wanted.LoadOrStore(peer, time.Now())
 		asOf, _ = first.(time.Time)
 	}
-	for pause := time.Millisecond; !m.resident.checkList(asOf); pause = min(2*pause, m.timing.settle) {
+	for pause := time.Millisecond; !m.resident.check(asOf, (*link).listsRead); pause = min(2*pause, m.timing.settle) {
 		if err := await.Sleep(ctx, pause); err != nil {
 			return err
 		}
@@ -97,15 +97,15 @@ func (m *Mesh) OtherLists() Lists {
 	return ListsUnknown
 }
 
-// checkList reports whether the wait for the list as of a time is over. If not, it asks for the search or the ping that is lacking.
-func (r *resident) checkList(asOf time.Time) bool {
+// check reports whether the wait for what a home peer had at some time is over. If not, it asks for the search or the ping that is lacking.
+func (r *resident) check(asOf time.Time, has func(*link) bool) bool {
 	switch l := r.current(); {
 	case l == nil:
 		if missed := r.missed.Load(); missed != nil && !missed.Before(asOf) {
 			return true
 		}
 	case asOf.IsZero() || l.answeredSince(asOf):
-		return l.listsRead()
+		return has(l)
 	default:
 		l.doubted.Store(true)
 	}

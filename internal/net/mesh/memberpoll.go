@@ -135,7 +135,10 @@ func (ms *members) askPeers(ctx context.Context, q pollQuery, confirmed map[iden
 	})
 	var total Tally
 	var open []Entry
-	for _, peer := range m.activePeers() {
+	for _, peer := range m.Directory() {
+		if peer.Expelled { // One that is only written off may be cut off together with its spaces' people, and serve on.
+			continue
+		}
 		total.Peers++
 		if left, has := confirmed[peer.Key]; has {
 			total.Answered, total.Exposure = total.Answered+1, total.Exposure|left

@@ -242,14 +242,23 @@ func (ms *members) gossip(ctx context.Context, peer identity.DeviceID, call call
 	}
 }
 
+// followed returns the part that this peer can keep in step. An expelled one is shut out of the gossip, and may still host
+// the spaces whose owners named it. So it asks a home peer for the suspensions, as any device may.
+func (ms *members) followed() memberlist.Part {
+	if ms.mesh.expulsions.expelled(ms.mesh.config.Device.ID()) {
+		return memberlist.Core
+	}
+	return ms.part
+}
+
 // heard follows a home peer's digest.
 func (ms *members) heard(l *link, theirs uint64) {
 	l.members.Store(theirs)
-	if ms.part == memberlist.Whole || l.noticesOnly {
+	if ms.followed() == memberlist.Whole || l.noticesOnly {
 		return
 	}
 	ms.with(func(list *memberlist.List) {
-		if own := list.Digest(ms.part); theirs != own && theirs != 0 && ms.tried != [2]uint64{theirs, own} {
+		if own := list.Digest(memberlist.Core); theirs != own && theirs != 0 && ms.tried != [2]uint64{theirs, own} {
 			ms.catchUp.kick()
 		}
 	})
@@ -270,19 +279,20 @@ func askAboutMembers(ctx context.Context, call caller, q *membersQuery) (*member
 
 // compare leaves both copies with what either has, as far as one pass goes.
 func (ms *members) compare(ctx context.Context, call caller, adopt bool) error {
-	theirs, err := ms.compareCharters(ctx, call, adopt)
+	part := ms.followed()
+	theirs, err := ms.compareCharters(ctx, call, part, adopt)
 	if errors.Is(err, ErrListNotServed) || errors.Is(err, errPolicy) {
 		if err = ms.giveWay(ctx, call); err == nil {
-			theirs, err = ms.compareCharters(ctx, call, adopt)
+			theirs, err = ms.compareCharters(ctx, call, part, adopt)
 		}
 	}
 	if err != nil {
 		return err
 	}
 	var groups [][]uint16
-	ms.with(func(l *memberlist.List) { groups = l.Differences(ms.part, theirs) })
+	ms.with(func(l *memberlist.List) { groups = l.Differences(part, theirs) })
 	for _, buckets := range groups {
-		if err := ms.compareBuckets(ctx, call, theirs.List, buckets); err != nil {
+		if err := ms.compareBuckets(ctx, call, part, theirs.List, buckets); err != nil {
 			return err
 		}
 	}
@@ -290,11 +300,11 @@ func (ms *members) compare(ctx context.Context, call caller, adopt bool) error {
 }
 
 // compareCharters returns the other's outline once both have the same charters.
-func (ms *members) compareCharters(ctx context.Context, call caller, adopt bool) (memberlist.Outline, error) {
+func (ms *members) compareCharters(ctx context.Context, call caller, part memberlist.Part, adopt bool) (memberlist.Outline, error) {
 	var put [][]byte
 	for range memberlist.MaxCharters + 1 {
 		var own memberlist.Outline
-		ms.with(func(l *memberlist.List) { own = l.Outline(ms.part) })
+		ms.with(func(l *memberlist.List) { own = l.Outline(part) })
 		a, err := askAboutMembers(ctx, call, &membersQuery{List: own.List, Put: put, Outline: &own})
 		if err != nil {
 			return own, err
@@ -314,11 +324,11 @@ func (ms *members) compareCharters(ctx context.Context, call caller, adopt bool)
 	return memberlist.Outline{}, ErrListNotServed // The two have rival charters.
 }
 
-func (ms *members) compareBuckets(ctx context.Context, call caller, list memberlist.ID, buckets []uint16) error {
+func (ms *members) compareBuckets(ctx context.Context, call caller, part memberlist.Part, list memberlist.ID, buckets []uint16) error {
 	var put [][]byte
 	for more := true; more; {
 		var own memberlist.Contents
-		ms.with(func(l *memberlist.List) { own = l.Contents(ms.part, buckets) })
+		ms.with(func(l *memberlist.List) { own = l.Contents(part, buckets) })
 		a, err := askAboutMembers(ctx, call, &membersQuery{List: list, Put: put, Contents: &own})
 		if err != nil {
 			return err
@@ -327,7 +337,7 @@ func (ms *members) compareBuckets(ctx context.Context, call caller, list memberl
 		if _, err := ms.take(a.Entries, false); err != nil {
 			return err
 		}
-		ms.with(func(l *memberlist.List) { put = l.Beyond(ms.part, a.Contents) })
+		ms.with(func(l *memberlist.List) { put = l.Beyond(part, a.Contents) })
 		more = ms.digestFor(complete) != before || len(put) > 0 && !sent // The next pass goes on where this one stops.
 	}
 	return nil
@@ -457,7 +467,7 @@ func (m *Mesh) SyncMembers(ctx context.Context) error {
 		l.members.Store(ms.digestFor(outline))
 		ms.tell()
 	} else if errors.Is(err, ErrListNotServed) || refused(err) {
-		ms.with(func(list *memberlist.List) { ms.tried = [2]uint64{heard, list.Digest(ms.part)} })
+		ms.with(func(list *memberlist.List) { ms.tried = [2]uint64{heard, list.Digest(memberlist.Core)} })
 	}
 	return err
 }
@@ -466,6 +476,23 @@ func (m *Mesh) SyncMembers(ctx context.Context) error {
 func (m *Mesh) MembersCurrent() bool {
 	l := m.resident.current()
 	return l != nil && l.members.Load() != 0 && l.members.Load() == m.members.digestFor(outline)
+}
+
+// AwaitMembers returns once this device has the suspensions that a home peer had at some time, or has sought one in vain since then.
+func (m *Mesh) AwaitMembers(ctx context.Context, asOf time.Time) error {
+	compared := func(l *link) (done bool) {
+		m.members.with(func(list *memberlist.List) {
+			theirs, own := l.members.Load(), list.Digest(memberlist.Core)
+			done = theirs == 0 || theirs == own || m.members.tried == [2]uint64{theirs, own}
+		})
+		return done
+	}
+	for pause := time.Millisecond; !m.resident.check(asOf, compared); pause = min(2*pause, m.timing.settle) {
+		if err := await.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // KeepSuspension adds a suspension to this device's copy, durably. The device passes it on whenever it has a home peer that lacks it.

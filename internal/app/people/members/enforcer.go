@@ -33,6 +33,8 @@ type Enforcer struct {
 	Life   *lifetime.Lifetime
 	Ledger *records.Ledger
 
+	// Joined returns the list that this person has joined, or zero.
+	Joined func() memberlist.ID
 	// Hosted returns the spaces that a community peer has taken on, and not dropped. After a restore it may have nothing else of them.
 	Hosted func() []authority.SpaceID
 	// IsListedAgain reports whether someone who was suspended is known to be a member now.
@@ -42,6 +44,7 @@ type Enforcer struct {
 	Due *upkeep.Queue
 
 	underWay sync.Map // of debt
+	meetings meetings
 }
 
 // debt is a suspension that a space lacks.
@@ -148,14 +151,20 @@ func (e *Enforcer) awaitRecords(ctx context.Context, space authority.SpaceID) {
 	}
 }
 
+// isUndone reports whether a debt is from before the space followed the list, and its person has been listed again.
+func (e *Enforcer) isUndone(ctx context.Context, d debt, number uint64) bool {
+	early, _ := catalog.InGraph(e.Node, d.space, func(g *authority.Graph) (bool, error) {
+		return g.Owes(d.person, number) && g.OwesFromBeforeFollowing(d.person, number), nil
+	})
+	return early && e.IsListedAgain(ctx, d.person)
+}
+
 func (e *Enforcer) bringIn(ctx context.Context, d debt) error {
 	var list memberlist.ID
 	var number uint64
 	var proof []byte
 	e.Mesh.MemberList(func(l *memberlist.List) { list, number, proof = l.ID(), l.Suspensions(d.person), l.Prove(d.person) })
-	if early, _ := catalog.InGraph(e.Node, d.space, func(g *authority.Graph) (bool, error) {
-		return g.Owes(d.person, number) && g.OwesFromBeforeFollowing(d.person, number), nil
-	}); early && e.IsListedAgain(ctx, d.person) {
+	if e.isUndone(ctx, d, number) {
 		return nil
 	}
 	return e.Ledger.Change(d.space, func(g *authority.Graph) ([]*authority.Record, error) {

@@ -33,6 +33,10 @@ const (
 	ownerWait = 15 * time.Second
 	// recordsWait is how long a device that is fetching the records of a space without hosts waits for them before it signs.
 	recordsWait = 10 * time.Second
+	// listWait is how long a device that has reached another waits for word of the list, and meetingLasts how long that word does for further connections of the two.
+	// The other end may give up on a silent connection before the wait is over.
+	listWait     = 10 * time.Second
+	meetingLasts = 30 * time.Second
 	// leaseWait is how long a peer that is cut off from a space's hosts waits before it looks whether it still serves. The default lease is over by then.
 	leaseWait = 65 * time.Second
 	// atOnce is how many people an import deals with at a time.
