@@ -48,3 +48,16 @@ A suspended person gets no more tokens, and those that they have stay good. Any 
 
 `space create --host` and `host add` exited 0 for an outsider. Waiting for the host's word on the sync connection would also have caught a new member whose listing the gossip had not brought yet. So the device asks first, as placement does, and shows its listing.
 A refusal is reported only if the host has not taken the space 2 s later, since it may take an old one from a fellow. A host that is out of reach, or only full, is still left to `status`.
+
+## A network with no list
+
+With no list, a peer hosts for anyone who has a card (A8). That is still so. The manual's first space is made by someone who has been given one peer's card and nothing else, and an outsider with that card sends the same bytes. So any default lets both in or keeps both out.
+
+| Option | Verdict |
+|---|---|
+| Host for nobody until there is a list or a setting | Tried, by one line in `speaksForMembers`. RESULT |
+| Put a secret into the card that an operator hands out | The outsider of this bug has that card |
+| A default quota for each owner | A new owner costs one key |
+| Have the first peer start a list | A list needs a person as its keeper, and everyone then needs an invitation. It is the first option with more steps |
+
+Only the first closes it, and it changes how every network starts. `e2e/known/outsider_stores_without_a_list.py` shows the bug, and passes once the network has a list.

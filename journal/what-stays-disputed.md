@@ -34,3 +34,25 @@ A model tester tried to refute this by reading. The first three rows stood. The 
 A model that had not written the arguments about reboots and the fifteenth refuted both as worded: a chain of meetings through a third writer who stays could order the write and the removal. It could not refute the one about work that no remaining writer had.
 
 Chains are now used. In a space of three writers there is no go-between, so the two histories of each row stand there whatever the design. In a larger one a chain is missed only if it has over three go-betweens, rests on a meeting that was thinned out, or on a device that never meets the remover again.
+
+## Work that only readers had
+
+This is the last row (W3), gone through once more. Without hosts, a reader's receipt saves only an owner's write. So a *saved* write that no remaining writer had is an owner's whose device was retired or who was replaced, or else its saver was removed too, which is the first row.
+
+Take an owner's laptop L, a reader R, and her new device N, which retires L at noon and meets R at one.
+
+| | Until noon | From noon to one | R shows N |
+|---|---|---|---|
+| Saved | L writes a version, and R stores it | Nothing | The version, and that R had it before noon |
+| Late | Nothing | The thief has L write that version, and hands it to R, who helps him | The same |
+
+A version cites only what L held, which is the same in both. L's and R's signatures are theirs to make, with any readings of their stopwatches. N saw nothing of either before one, and a nonce that it gave R earlier shows only that the version came after that. So N has the same bytes in both, and a rule that makes the first current makes the second current unreviewed. A third party has to see the version before noon, or there is no proof.
+
+| Way out | What it gives up |
+|---|---|
+| Believe R | A reader and a stolen laptop can rewrite any document after the retirement, with no review |
+| Call the write saved only once another writer has it | The brief's meaning of saved. An owner who writes alone would never save |
+| Believe several readers | The same as the first, since a stolen owner's laptop or one sharer can let in as many as it takes |
+| Have a community peer date the version's hash | It helps only while one is in reach, and then it is a host in all but storage: the owner has to choose and trust it. Adding a host does that today |
+
+None of these was built. The text is not lost: both versions stay readable, and one answer accepts them. `e2e/known/work_that_only_readers_had_is_disputed.py` shows the dispute.
