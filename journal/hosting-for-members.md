@@ -55,7 +55,7 @@ With no list, a peer hosts for anyone who has a card (A8). That is still so. The
 
 | Option | Verdict |
 |---|---|
-| Host for nobody until there is a list or a setting | Tried, by one line in `speaksForMembers`. RESULT |
+| Host for nobody until there is a list or a setting | Tried, by one line in `speaksForMembers`. The outsider was refused. So were the owners in all four other cases that were run, at their first replicated write |
 | Put a secret into the card that an operator hands out | The outsider of this bug has that card |
 | A default quota for each owner | A new owner costs one key |
 | Have the first peer start a list | A list needs a person as its keeper, and everyone then needs an invitation. It is the first option with more steps |
