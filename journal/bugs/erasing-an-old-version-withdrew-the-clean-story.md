@@ -12,4 +12,20 @@ The first fix recalled only the public version that she had seen. A tester (a mo
 
 **Tests.** `TestAnAdminsDeviceErasesWhatAWritersErasuresLeaveInThePublicScope` plays both orders. `TestAnErasureWithdrawsAnUpdateThatWasMadeFromTheErasedPhoto` has the crop.
 
-**Cost.** One more note. An admin's device of an earlier release ignores it, and withdraws. An admin who erases offline still withdraws at once, and that wins over another admin's update.
+**Cost.** One more note. An admin's device of an earlier release ignores it, and withdraws.
+
+## When the eraser is an admin
+
+Her device withdrew at once, and a withdrawal wins over an update that it had not seen.
+
+| Option | Result |
+|---|---|
+| Withdraw, and let the other admin's device publish again | Not built. An automatic step would undo a withdrawal, and followers would have dropped their copies |
+| Put off every withdrawal that is made without word from most hosts | Not built. With one host of three in reach, that host would not get it, and her laptop may be shut when the others return |
+| Recall as a writer does, but only if the device is offline, another admin's device exists, and the clean text has left this one | Chosen. In any other case no clean update can have been missed, or a peer can take the withdrawal now |
+
+In those same circumstances a device that is connected first hears from the hosts, so a laptop that has just woken sees the update.
+
+**Test.** `TestAnAdminsOfflineErasureSparesOnlyACleanUpdate` plays a clean update, one with the name, and none. The other admin is off when she returns.
+
+**Cost.** That withdrawal leaves after her catch-up and not before it, and a bundle carries only the recall. `erase` says that the copy is still up, and `publish withdraw` is immediate as before. So is Redact, whose preview says that the story will be withdrawn.
