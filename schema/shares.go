@@ -37,6 +37,8 @@ type Share struct {
 	Group string `json:"group"`
 	// HeldBack is set once an admin's device has kept the current version from them, until it is shared again.
 	HeldBack bool `json:"held_back,omitempty"`
+	// Behind is set, for those of the team who are no admins, until an admin's device has passed the current version on.
+	Behind bool `json:"behind,omitempty"`
 	// Held is the reason. Only admins' devices know it.
 	Held []Warning `json:"held"`
 }

@@ -83,13 +83,15 @@ func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return usage("write SCOPE:PATH, such as newsroom:notes.md", "a document from stdin needs a name")
 	}
 	read := false
-	return e.written(withConsent(ctx, e, p.consentFlags, func(consent client.Consent, _ string) (client.Written, error) {
+	written, err := withConsent(ctx, e, p.consentFlags, func(consent client.Consent, _ string) (client.Written, error) {
 		if opts.Consent = consent; read && !isRegular(p.File) {
 			return client.Written{}, usage("give the text again with --yes, or save it as a file first", "nothing was written: stdin or a pipe cannot be read twice")
 		}
 		read = true
 		return p.putFile(ctx, e, c, total, opts)
-	}))
+	})
+	e.noteWaitingGuests(ctx, c, p.Doc.Scope, written)
+	return e.written(written, err)
 }
 
 func (p putCmd) putFile(ctx context.Context, e *env, c *client.Client, total int64, opts client.WriteOptions) (client.Written, error) {

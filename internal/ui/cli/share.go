@@ -60,6 +60,19 @@ func (u unshareCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	})
 }
 
+// noteWaitingGuests tells a writer that some guests have yet to get what she has just written.
+func (e *env) noteWaitingGuests(ctx context.Context, c *client.Client, scope string, w client.Written) {
+	if e.json || w.Resource == "" {
+		return
+	}
+	shares, _ := c.Shares(ctx, client.Doc{Scope: scope, Resource: w.Resource}) // The write stands all the same.
+	for _, share := range shares {
+		if share.Behind {
+			e.note("%s, a guest, reads the earlier text until an admin's device has passed this on. `harborline shares` shows whether one has.", share.Name)
+		}
+	}
+}
+
 type sharesCmd struct {
 	Target string `arg:"" name:"scope|doc" complete:"scope"`
 }
@@ -73,7 +86,8 @@ func (s sharesCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	return list(e, shares, "Nothing here is shared on its own.", func(share client.Share) []string {
 		return []string{
 			share.Path, cmp.Or(share.Name, "-"), short(share.Person), string(share.Level) + untilText(share),
-			when(share.HeldBack, "the latest version has new metadata or is an earlier draft, and waits until an admin shares it again"),
+			when(share.HeldBack, "the latest version has new metadata or is an earlier draft, and waits until an admin shares it again") +
+				when(share.Behind, "they have an earlier text until an admin's device is online"),
 		}
 	})
 }

@@ -18,6 +18,9 @@ const TakenTopic = "share-taken/"
 // It counts the times that a hold began or ended. So the highest count is the latest, whatever the clocks say, and it is odd during a hold.
 const HeldTopic = "share-held/"
 
+// PassedTopic with a group's ID after it holds the version of the original whose text an admin last found or put in the copy.
+const PassedTopic = "share-passed/"
+
 // CopyTopic with a document's ID after it holds the terms of its public copies, which package publication reads.
 const CopyTopic = "published/"
 

@@ -327,6 +327,7 @@ func (s *Service) describe(l link) (shares []schema.Share) {
 		if held, is := s.held.Load(l.group); is {
 			share.Held, share.HeldBack = held.(heldVersion).warnings, true
 		}
+		share.Behind = !share.HeldBack && !s.mayTend(l.team) && original.Version != l.Version && !s.wasPassedOn(l, original.Version)
 		if grant.To.Scope == (authority.ScopeID{}) {
 			share.Person = grant.To.Person.String()
 			share.Name = names[share.Person]

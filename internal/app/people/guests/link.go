@@ -17,7 +17,7 @@ import (
 
 // IsProgress reports whether a note only says how far a copy is in step, which gives no work but a [Keeper]'s.
 func IsProgress(topic string) bool {
-	return slices.ContainsFunc([]string{note.TakenTopic, note.HeldTopic, askedTopic, answeredTopic}, func(kind string) bool { return strings.HasPrefix(topic, kind) })
+	return slices.ContainsFunc([]string{note.TakenTopic, note.HeldTopic, note.PassedTopic, askedTopic, answeredTopic}, func(kind string) bool { return strings.HasPrefix(topic, kind) })
 }
 
 // link ties a document to its copy.

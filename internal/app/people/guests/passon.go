@@ -47,7 +47,7 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 	}
 	if inStep {
 		r.held.Delete(r.group)
-		return errors.Join(r.tellOfHold(r.link, false), r.join(r.group, r.copyID(), idsOf(heads))) // Two devices may have passed the same text on.
+		return errors.Join(r.tellOfText(original.Entry), r.join(r.group, r.copyID(), idsOf(heads))) // Two devices may have passed the same text on.
 	}
 	if waits, err := r.lateEditAwaitsPause(settled); err != nil {
 		return err
@@ -72,7 +72,7 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 	} else if _, err := r.Vault.Put(r.ctx, r.group, w, original); err != nil {
 		return err
 	}
-	return r.tellOfHold(r.link, false)
+	return r.tellOfText(original.Entry)
 }
 
 // successorOf opens the original's current version, unless that is concurrent with the twins of some versions of the copy.

@@ -11,8 +11,11 @@ import { baseName, count, docHref, lasting, levels, personName } from './words.j
 
 /**
  * @typedef {{scope: string, resource: string, path?: string}} Doc
- * @typedef {{group: string, person: string, name?: string, level: 'read' | 'comment' | 'write', until?: string, held_back?: boolean}} Share
+ * @typedef {{group: string, person: string, name?: string, level: 'read' | 'comment' | 'write', until?: string, held_back?: boolean, behind?: boolean}} Share
  */
+
+/** How long, in milliseconds, an admin's device may take to say that it has passed a text on. */
+const passOnWait = 10_000;
 
 /**
  * @param {Doc} doc
@@ -83,21 +86,42 @@ export function guestBanners(signal, doc) {
   if (original) return banner('warn', [h('strong', 'This is a guest’s copy. '), 'They see all that is here.'], original.resource && link(docHref(original), 'Open the team’s document', '.button'));
   if (for_guest) return banner('note', [h('strong', 'Shared with you. '), 'The text is kept in step with the team’s document, and all who read that see what you write.']);
   const el = h('');
-  const line = (/** @type {Share} */ share) => banner(share.held_back ? 'warn' : 'note',
+  let overdue = false;
+  let changedAt = Date.now();
+  let timer = 0;
+  const line = (/** @type {Share} */ share) => banner(share.held_back || (overdue && share.behind) ? 'warn' : 'note',
     [
       h('strong', 'Shared outside. '), named(share.name ?? 'Someone'), ` can ${{ read: 'read', comment: 'read and comment on', write: 'read and edit' }[share.level]} this document`,
       `${lasting(share.until)}.`,
+      !share.held_back && may('write', doc.scope) && !may('admin', doc.scope) && (overdue && share.behind
+        ? ' They still have an earlier text, with any words that were taken out since, until an admin’s device is online.'
+        : ' Changes reach them only while an admin’s device is online.'),
       share.held_back && ' Its latest version is an earlier draft or may give away more than its words, so it has not been sent.',
       share.held_back && !may('admin', doc.scope) && ' An admin can send it.',
     ],
     share.held_back && may('admin', doc.scope) && button('Review', () => send(doc, { who: share.person, level: share.level, until: share.until }, share)),
     may('admin', doc.scope) && share.person && button('Stop sharing', () => stop(doc, share)));
-  live({
+  // No event says that a text was passed on, and an admin's device that is online says so only after a pause in the typing.
+  const load = async () => {
+    /** @type {Share[]} */
+    const shares = await call('shares', ref(doc));
+    const behind = shares.some((share) => share.behind);
+    if (!behind) changedAt = Date.now();
+    overdue = behind && (overdue || Date.now() - changedAt >= passOnWait);
+    clearTimeout(timer);
+    if (behind) timer = setTimeout(() => refresh(), passOnWait / 4);
+    return [shares, overdue];
+  };
+  /** @type {() => Promise<void>} */
+  const refresh = live({
     signal,
-    when: (/** @type {{kind: string}} */ event) => event.kind === 'overview' || aboutScope()(event),
+    when: (/** @type {{kind: string, resource?: string}} */ event) => {
+      if (event.resource === doc.resource) changedAt = Date.now();
+      return event.kind === 'overview' || aboutScope()(event);
+    },
     gap: 500,
-    load: () => call('shares', ref(doc)),
-    draw: (/** @type {Share[]} */ shares) => fill(el, shares.map(line)),
+    load,
+    draw: (/** @type {[Share[], boolean]} */ [shares]) => fill(el, shares.map(line)),
     failed: () => {}, // the page around it reports that
   });
   return el;
