@@ -38,7 +38,7 @@ Models that wrote none of the arguments tried these, by reading. Only the case o
 
 ## Those that were refuted
 
-These are known issues. None of the designs has been built.
+These are known issues. None of the designs has been built, but for the showing half of the first: [devices no longer show those versions](hiding-what-a-repair-replaces.md), though they are still sent.
 
 | The fault | Where the argument fails | The design that would fix it | Its cost |
 |---|---|---|---|

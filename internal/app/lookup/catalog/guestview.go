@@ -24,11 +24,11 @@ func (c *Catalog) IsHeldBack(version vault.Entry) bool {
 		c.AuthorsIn(version.Scope.Space)(version.Author) != c.Device.Person().String()
 }
 
-// ShownVersions returns a test of whether this device's user may be shown a version of a document. For a writer of the team it is always true.
+// ShownVersions returns a test of whether this device's user may be shown a version of a document.
 func (c *Catalog) ShownVersions(doc vault.Doc) (shown func(item.ID) bool, _ error) {
 	if !c.IsGuestOf(doc) {
-		replaced, err := c.replacedVersions(doc)
-		return func(id item.ID) bool { return !replaced[id] }, err
+		hidden, err := c.hiddenVersions(doc)
+		return func(id item.ID) bool { return !hidden[id] }, err
 	}
 	log, err := c.Vault.Log(doc.Scope, doc.Resource)
 	if err != nil {
@@ -46,8 +46,8 @@ func (c *Catalog) ShownVersions(doc vault.Doc) (shown func(item.ID) bool, _ erro
 			taken[head] = true
 		}
 	}
-	authorOf, me := c.AuthorsIn(doc.Scope.Space), c.Device.Person().String()
-	visible := visibleToGuest(log, taken, func(v vault.Revision) bool { return authorOf(v.Author) == me })
+	isOwn := c.ownDevices(doc.Scope.Space)
+	visible := visibleToGuest(log, taken, func(v vault.Revision) bool { return isOwn(v.Author) })
 	return func(id item.ID) bool { return visible[id] || vault.IsInterim(id) }, nil
 }
 

@@ -1,27 +1,53 @@
 package catalog
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"harborline/internal/app/lookup/note"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
 
 // When a late redaction reaches a copy or a move with new readers, the versions that it replaces still have the words.
-// They are shown only to those who may write there, who need them to review the repair. Nothing is destroyed.
+// They are shown to those who made the copy or the repair, since they read the original, and to the admins, who can erase them.
+// Another writer is shown only their own, and any that waits for review. Nothing is destroyed.
 
 // HidesVersions reports whether [Catalog.ShownVersions] may be false for any version of a document.
 func (c *Catalog) HidesVersions(doc vault.Doc) bool {
-	replaced, err := c.replacedVersions(doc)
-	return len(replaced) > 0 || err != nil || c.IsGuestOf(doc)
+	hidden, err := c.hiddenVersions(doc)
+	return len(hidden) > 0 || err != nil || c.IsGuestOf(doc)
+}
+
+// hiddenVersions returns those of a team's document that this device's user is not shown.
+func (c *Catalog) hiddenVersions(doc vault.Doc) (map[item.ID]bool, error) {
+	replaced, errReplaced := c.replacedVersions(doc)
+	crossed, err := c.crossedVersions(doc)
+	if len(crossed) == 0 {
+		return replaced, cmp.Or(errReplaced, err)
+	}
+	maps.Copy(crossed, replaced)
+	return crossed, errReplaced
+}
+
+// ownDevices returns a test of whether a device in a space is this person's.
+func (c *Catalog) ownDevices(space authority.SpaceID) func(identity.DeviceID) bool {
+	authorOf, me := c.AuthorsIn(space), c.Device.Person().String()
+	return func(device identity.DeviceID) bool { return authorOf(device) == me }
+}
+
+func waitsForReview(r vault.Revision, current vault.Entry) bool {
+	return r.Standing.Waits() || slices.Contains(current.LeftBehind, r.Version)
 }
 
 // replacedVersions returns those of a document that this device's user is no longer shown.
 func (c *Catalog) replacedVersions(doc vault.Doc) (map[item.ID]bool, error) {
-	if level, _ := c.LevelIn(doc.Scope); level >= authority.Write { // on failure it is none
+	level, _ := c.LevelIn(doc.Scope) // on failure it is none
+	if level == authority.Admin {
 		return nil, nil
 	} else if held, _ := c.Node.Latest.Document(doc.Scope.Space, doc.Resource); held.Versions < 2 {
 		return nil, nil
@@ -45,6 +71,16 @@ func (c *Catalog) replacedVersions(doc vault.Doc) (map[item.ID]bool, error) {
 		return nil, err
 	}
 	replaced := withWordsOf(log, tips)
+	if isOwn := c.ownDevices(doc.Scope.Space); level >= authority.Write {
+		if isOwn(log[0].Author) && !log[0].AfterGap || slices.ContainsFunc(notes, func(n vault.Note) bool { return isOwn(n.Author) }) {
+			return nil, nil
+		}
+		for _, r := range log {
+			if isOwn(r.Author) || waitsForReview(r, current) {
+				delete(replaced, r.Version)
+			}
+		}
+	}
 	delete(replaced, current.Version)
 	return replaced, nil
 }

@@ -14,7 +14,8 @@ func (f *Finder) CheckShown(at Document, version item.ID) error {
 	case f.Catalog.IsGuestOf(at.Doc()):
 		return schema.Errorf(schema.CodeNotFound, "a guest has only the current text, and their own work that the team has yet to take in")
 	}
-	return schema.Errorf(schema.CodeNotFound, "that version has words which a colleague had taken out of its original, so only writers are shown it")
+	return schema.Errorf(schema.CodeNotFound, "you are not shown that version: it was written after the document had moved away, or has words that were taken out of its original").
+		WithHint("ask its author")
 }
 
 // ErrHeldBack is the answer to a guest who asks for a copy that the team has taken back for now.

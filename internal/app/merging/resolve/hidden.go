@@ -6,7 +6,7 @@ import (
 )
 
 // hideFromReaders comes before a late redaction replaces a version that was made from a text of another scope, if there are new readers.
-// From then on, only writers are shown that version and those before it.
+// From then on, those are not shown that version or the ones before it.
 func (j *joiner) hideFromReaders(from vault.Scope, there vault.Entry) error {
 	if there.Deleted || !j.Widens(from, there.Scope) {
 		return nil
