@@ -8,4 +8,4 @@
 
 **Tests.** `TestAnUnreadMentionOutlastsManyThatAreRead` and `TestTheFloorNeverCoversWhatIsUnread`.
 
-**Cost.** Up to 14 KB more of the person's list for each device. **Still open:** something that arrives later, but was written before the floor, counts as read. That needs a floor for each author.
+**Cost.** Up to 14 KB more of the person's list for each device. What arrives later, but was written before the floor, has [a fix of its own](late-comment-counted-as-read.md).

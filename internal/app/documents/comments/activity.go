@@ -1,6 +1,7 @@
 package comments
 
 import (
+	"slices"
 	"time"
 
 	"harborline/internal/app/lookup/locate"
@@ -16,6 +17,8 @@ type Activity struct {
 	Resolved bool
 	// Undecided is set for a suggestion that waits for a writer.
 	Undecided bool
+	// RestsOnText is set if a new version of the document can change the rest.
+	RestsOnText bool
 }
 
 // Turn is a comment, or with a Decision the end of a suggestion.
@@ -31,8 +34,9 @@ type Turn struct {
 func (s *Service) Activity(at locate.Document) (all []Activity, locked int, _ error) {
 	decisions := map[act]schema.SuggestionStatus{says: "", accepts: schema.SuggestionAccepted, declines: schema.SuggestionDeclined}
 	m, err := s.margin(at)
+	s.texts(s.Life.Ctx).markLost(at, m.threads)
 	for _, t := range m.threads {
-		a := Activity{Resolved: t.resolved(), Undecided: t.undecided()}
+		a := Activity{Resolved: t.resolved(), Undecided: t.undecided(), RestsOnText: slices.ContainsFunc(t, func(r remark) bool { return r.Act == accepts })}
 		for _, r := range t {
 			if decision, told := decisions[r.Act]; told && (r.Act == says || t.suggests() && r.Act == t.decision()) {
 				a.Turns = append(a.Turns, Turn{r.ID, r.Author, r.Written, r.Mentions, decision})

@@ -110,6 +110,7 @@ func (s *Service) open(doc schema.Doc) (d discussion, err error) {
 	d.current, err = s.Finder.Unlocked(d.Scope, func() (vault.Entry, error) { return s.Vault.Stat(d.Scope, d.Resource, item.ID{}) })
 	if err == nil {
 		d.margin, err = s.withGuests(d.Document)
+		s.texts(s.Life.Ctx).markLost(d.Document, d.threads)
 	}
 	return d, locate.About(doc, err)
 }
@@ -126,11 +127,18 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 	if err != nil {
 		return out, err
 	}
+	isSaidHere, err := s.Catalog.ShownComments(d.Doc())
+	if err != nil {
+		return out, err
+	}
 	starts := map[string]int{}
 	for _, t := range d.threads {
+		if !isSaidHere(t[0].Author, t[0].Written) {
+			continue
+		}
 		var said []schema.Comment
 		for _, r := range t {
-			if author := authorOf(r.Author); r.Act == says {
+			if author := authorOf(r.Author); r.Act == says && isSaidHere(r.Author, r.Written) {
 				c := schema.Comment{ID: r.ID.String(), Author: author, AuthorName: names[author], Written: r.Written, Text: r.Text}
 				if c.State = apitypes.State(s.Node.Writes.State(d.Scope.Space, r.shown())); len(r.standIns) > 0 {
 					c.RedactedBy = names.Of(authorOf(r.redactor))

@@ -28,7 +28,7 @@ func (s *Service) Decide(ctx context.Context, req schema.DecideRequest) (schema.
 			err = s.Names.Require(d.Scope, authority.Write)
 		}
 		e := t.draft(declines)
-		if e.Settled = t.unsettled(); req.Accept && err == nil {
+		if e.Settled = append(t.unsettled(), t.lostAcceptances()...); req.Accept && err == nil {
 			e.Act = accepts
 			e.Result, err = s.apply(ctx, d, t, req.Consent)
 		}

@@ -53,7 +53,7 @@ func (t thread) suggests() bool { return len(t[0].Edits) > 0 && t[0].Pin != nil 
 // decision returns accepts, declines or zero. Where two writers decided apart it is accepts, since the text has changed.
 func (t thread) decision() (decision act) {
 	for _, r := range t {
-		if r.Act == accepts || r.Act == declines && decision == 0 {
+		if r.Act == accepts && !r.lost && !t.declinedAfter(r) || r.Act == declines && decision == 0 {
 			decision = r.Act
 		}
 	}

@@ -37,7 +37,7 @@ type entry struct {
 	Pin    *pin    `cbor:"4,keyasint,omitempty"`
 	// Turn is one more than that of any remark in the thread that its author had, so that no clock puts an answer before its question.
 	Turn uint32 `cbor:"5,keyasint,omitempty"`
-	// Settled are the comments and reopenings that a resolver had seen.
+	// Settled are the comments and reopenings that a resolver had seen, and the acceptances that were lost by then.
 	Settled []item.ID `cbor:"6,keyasint,omitempty"`
 	// Edits make a thread's first comment a suggestion.
 	Edits []edit `cbor:"7,keyasint,omitempty"`
@@ -87,6 +87,8 @@ type remark struct {
 	// standIns are the redacted wordings that are shown in its place, the first of them by redactor.
 	standIns []item.ID
 	redactor identity.DeviceID
+	// lost marks an acceptance whose change a merge has undone.
+	lost bool
 }
 
 // parse leaves out the remarks that cannot be read, or are malformed.
@@ -136,7 +138,7 @@ func (t thread) unsettled() (open []item.ID) {
 	settled := map[item.ID]bool{}
 	for _, r := range t {
 		for _, id := range r.Settled {
-			settled[id] = settled[id] || r.Act == resolves || r.Act == accepts || r.Act == declines
+			settled[id] = settled[id] || r.Act == resolves || r.Act == accepts && !r.lost || r.Act == declines
 		}
 	}
 	for _, r := range t {

@@ -17,6 +17,7 @@ import (
 
 // digest is what has happened to a document or a margin, for as long as its versions stay the same. It has no words and no path.
 type digest struct {
+	in                 vault.Scope
 	heads              []item.ID
 	versions, setAside int
 	// whole is false if some of it could not be read.
@@ -29,6 +30,8 @@ type digest struct {
 	// A margin has threads, on the document about.
 	about   item.ResourceID
 	threads []comments.Activity
+	// text has that document's heads.
+	text []item.ID
 }
 
 // change is one version.
@@ -41,12 +44,30 @@ type change struct {
 	typed, deleted bool
 	// dated is when it became news.
 	dated time.Time
-	// alone and inImport are the subjects of the marks that can cover it.
-	alone, inImport subject
+	// alone, inImport and source are the subjects of the marks that can cover it.
+	alone, inImport, source subject
+}
+
+// subjects leaves out that of an import for what was typed.
+func (c *change) subjects() []subject {
+	if c.typed {
+		return []subject{c.alone}
+	}
+	return []subject{c.alone, c.inImport}
 }
 
 func (d *digest) standsFor(doc replicate.Document) bool {
 	return d != nil && d.whole && d.versions == doc.Versions && d.setAside == doc.SetAside && slices.Equal(d.heads, doc.Heads)
+}
+
+// restsOnOldText reports whether some threads were judged by a text that has changed since.
+func (s *Service) restsOnOldText(d *digest) bool {
+	return slices.ContainsFunc(d.threads, func(t comments.Activity) bool { return t.RestsOnText }) && !slices.Equal(d.text, s.headsOf(d.in, d.about))
+}
+
+func (s *Service) headsOf(in vault.Scope, resource item.ResourceID) []item.ID {
+	doc, _ := s.Node.Latest.Document(in.Space, resource)
+	return doc.Heads
 }
 
 // isForGood reports whether a read will never succeed. After any other failure nothing is known.
@@ -56,7 +77,7 @@ func isForGood(err error) bool {
 
 // digest reads a resource, but for the versions that an earlier digest has.
 func (s *Service) digest(in vault.Scope, doc replicate.Document, earlier *digest, since time.Time) *digest {
-	d := &digest{heads: doc.Heads, versions: doc.Versions, setAside: doc.SetAside, whole: true}
+	d := &digest{in: in, heads: doc.Heads, versions: doc.Versions, setAside: doc.SetAside, whole: true}
 	if s.Vault.IsMargin(in, doc) {
 		s.readThreads(d, in, doc)
 		return d
@@ -101,7 +122,7 @@ func (s *Service) readChange(in vault.Scope, resource item.ResourceID, id item.I
 	return change{
 		id: id, resource: resource, author: e.Author, written: e.Written, action: e.Action, typed: len(e.Edits) > 0,
 		deleted: e.Deleted, dated: s.dateOf(in, id, e.Written),
-		alone: subjectOf(resource, e.Author), inImport: subjectOf(in.ID, e.Author),
+		alone: subjectOf(resource, e.Author), inImport: subjectOf(in.ID, e.Author), source: sourceOf(in, e.Author),
 	}, err
 }
 
@@ -129,6 +150,7 @@ func (s *Service) readThreads(d *digest, in vault.Scope, margin replicate.Docume
 			d.whole = d.whole && isForGood(err)
 			continue
 		}
+		d.text = s.headsOf(in, remark.Subject)
 		threads, locked, err := s.Comments.Activity(locate.Document{Scope: in, Resource: remark.Subject})
 		d.about, d.threads, d.whole = remark.Subject, threads, locked == 0 && err == nil
 		return

@@ -5,9 +5,9 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -102,6 +102,9 @@ func (s *Service) describe(e entry, names schema.Names) (schema.InboxEntry, erro
 	if e.kind == schema.InboxChange {
 		out.From, out.To = apitypes.ID(e.first), e.latest.String()
 	} else if e.isThread() && err == nil {
+		if shown, err := s.Catalog.ShownComments(e.doc.Doc()); err != nil || !shown(e.author, e.written) {
+			return out, cmp.Or(err, vault.ErrNotFound)
+		}
 		var remark vault.Remark
 		remark, err = s.Vault.OpenRemark(e.home, e.latest)
 		out.Thread, out.Text = e.first.String(), comments.Said(remark.Data)
@@ -143,22 +146,24 @@ func (s *Service) MarkRead(ctx context.Context, req schema.MarkReadRequest) (rea
 	if read == 0 {
 		return 0, nil
 	}
-	return read, s.publish(added)
+	return read, s.publish(added, v)
 }
 
 // publish adds to this device's marks. It takes over those of retired devices, so that the list does not grow with them.
 // An alias must not send them just as its reporter does, or their home peers could tell that the two are one.
-func (s *Service) publish(added readState) error {
+func (s *Service) publish(added readState, v *survey) error {
 	key, retired := ownlist.Key(ListEntry, s.Device.ID()), s.readStates()
 	own := retired[key]
 	for _, chain := range s.Mesh.Card().Live() {
 		delete(retired, ownlist.Key(ListEntry, chain.Device()))
 	}
 	delete(retired, key)
-	for _, state := range append(slices.Collect(maps.Values(retired)), added) {
-		own.Changes.add(state.Changes, time.Now())
-		own.Threads.add(state.Threads, time.Now())
+	for _, state := range retired {
+		own.Changes.takeOver(state.Changes)
+		own.Threads.takeOver(state.Threads)
 	}
+	own.Changes.add(own.Changes.makeRoom(added.Changes, func() stock { return v.stockOfChanges(added.Changes) }, time.Now()), time.Now())
+	own.Threads.add(own.Threads.makeRoom(added.Threads, func() stock { return v.stockOfThreads(added.Threads) }, time.Now()), time.Now())
 	if err := s.Mesh.SetQuietly(key, codec.Marshal(own)); err != nil {
 		return err
 	}

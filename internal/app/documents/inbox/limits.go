@@ -10,6 +10,8 @@ const (
 	importPause   = time.Minute
 	// maxMarks is how many marks a device keeps for changes, and as many for threads. Each takes 28 bytes of its person's list.
 	maxMarks = 750
+	// keptMarks is how many of the latest stay as they are when there are more.
+	keptMarks = 250
 	// maxHoles is how many older things it can keep unread besides. With more, what it has no mark for is unread again.
 	maxHoles = 250
 )

@@ -40,7 +40,7 @@ func (m mark) spares(t int64) bool { return m.To <= t && t < m.From }
 type marks struct {
 	_    struct{} `cbor:",toarray"`
 	List []mark
-	// Floor stands for the marks that there was no room for: all that is no later counts as read, but for the holes in List.
+	// Floor stands for the marks that there was no room for even as runs: all that is no later counts as read, but for the holes in List.
 	Floor int64
 }
 
@@ -86,18 +86,36 @@ func (m *marks) add(more marks, now time.Time) {
 	}
 }
 
-// trim drops the marks that others cover, and raises the floor over those that there is no room for.
-func (m *marks) trim(now time.Time) {
-	slices.SortFunc(m.List, func(a, b mark) int { return cmp.Or(cmp.Compare(b.To, a.To), cmp.Compare(a.From, b.From)) })
+// takeOver comes before [marks.add], which trims them and renews the holes.
+func (m *marks) takeOver(other marks) {
+	m.List, m.Floor = append(m.List, other.List...), max(m.Floor, other.Floor)
+}
+
+// makeRoom folds these marks and more, if they are too many. What it returns is to be added in the place of more.
+func (m *marks) makeRoom(more marks, of func() stock, now time.Time) marks {
+	all := latestFirst(slices.DeleteFunc(slices.Concat(m.List, more.List), mark.isHole))
+	if len(all) > maxMarks {
+		m.List, more.List = of().fold(all, now), slices.DeleteFunc(slices.Clone(more.List), func(one mark) bool { return !one.isHole() })
+	}
+	return more
+}
+
+// latestFirst sorts some marks, and drops those that others cover.
+func latestFirst(list []mark) []mark {
+	slices.SortFunc(list, func(a, b mark) int { return cmp.Or(cmp.Compare(b.To, a.To), cmp.Compare(a.From, b.From)) })
 	reach := map[subject]int64{}
-	m.List = slices.DeleteFunc(m.List, func(one mark) bool {
+	return slices.DeleteFunc(list, func(one mark) bool {
 		if from, met := reach[one.Subject]; met && from <= one.From {
 			return true
 		}
 		reach[one.Subject] = one.From
 		return false
 	})
-	if len(m.List) <= maxMarks {
+}
+
+// trim raises the floor over the marks that there is no room for.
+func (m *marks) trim(now time.Time) {
+	if m.List = latestFirst(m.List); len(m.List) <= maxMarks {
 		return
 	}
 	for _, dropped := range m.List[maxMarks:] {

@@ -85,7 +85,7 @@ func (v scopeSurvey) run(ctx context.Context) {
 	hidden := guests != nil && guests.Hidden
 	for _, doc := range v.Node.Latest.Documents(v.in.Space, v.in.ID) {
 		d := v.digests[doc.Resource]
-		if !d.standsFor(doc) {
+		if !d.standsFor(doc) || v.restsOnOldText(d) {
 			if ctx.Err() != nil {
 				return
 			}
@@ -113,14 +113,7 @@ func (v scopeSurvey) run(ctx context.Context) {
 func (v scopeSurvey) isNews(c *change) bool {
 	noNewWords := c.action == document.Joined || c.action == document.Conflicted || c.action == document.Declined
 	return !noNewWords && c.dated.After(v.since) && (c.action == document.Mirrored || !v.isMine(c.author)) &&
-		!v.isRead(c)
-}
-
-func (v scopeSurvey) isRead(c *change) bool {
-	if c.typed {
-		return v.changes.covers(c.alone, c.written)
-	}
-	return v.changes.covers(c.alone, c.written, c.inImport)
+		!v.changes.covers(c.source, c.written, c.subjects()...)
 }
 
 // addImports returns the changes that belong to none, in their order.
@@ -198,7 +191,7 @@ func (v scopeSurvey) addThread(about locate.Document, t comments.Activity) {
 		of := subjectOf(turn.ID)
 		if v.isMine(turn.Author) {
 			tookPart = true
-		} else if !v.threads.covers(of, turn.Written) && (!t.Resolved || v.dateOf(v.in, turn.ID, turn.Written).After(v.since)) {
+		} else if !v.threads.covers(of, turn.Written, sourceOf(v.in, turn.Author)) && (!t.Resolved || v.dateOf(v.in, turn.ID, turn.Written).After(v.since)) {
 			if mentions := slices.Contains(turn.Mentions, v.Device.Person()); mentions || !mentioned {
 				shown, mentioned = turn, mentions
 			}
