@@ -159,6 +159,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [The first run is a page of the web app](first-run.md) | A newcomer needs no terminal |
 | [A returning device settles its own work](own-work-first.md) | Offline edits wait for the catch-up, and are made again after a move or an erasure |
 | [A redaction goes by IDs and places](redacting.md) | One yes clears a story, its history and its copies, and no word is stored |
+| [Two leaks that need absent knowledge](nobody-there-to-know.md) | What can and cannot be done about work that outruns a move, and a copy whose two ends nobody online holds |
 | [A repair hides what it replaces](hiding-what-a-repair-replaces.md) | Readers of a copy are no longer shown the versions that a late redaction has replaced. Their keys stay |
 
 ## The program
