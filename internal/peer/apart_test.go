@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/sync/item"
 	"harborline/tools/crashfs"
 	"harborline/tools/testnet"
 )
@@ -121,9 +122,15 @@ func TestAStoryMovedToAClosedPlaceDoesNotComeBackThroughAnOfflineEdit(t *testing
 				late = c.ben.Write("news:story.md", bensEdit, client.Local)
 			})
 			if !invited {
-				c.awaitVersion(c.cat, late.Version)
+				at, id := must(c.cat.Running.Documents.Finder.Find(c.oldPlace()))(t), must(item.ParseID(late.Version))(t)
+				until(t, "Cat's device to hold the edit", func() bool {
+					return errorOf(c.cat.Running.Documents.Vault.Stat(at.Scope, at.Resource, id)) == nil
+				})
 			}
 			c.awaitPaths(c.cat, "news")
+			if !invited {
+				wantCode(t, errorOf(c.cat.ReadAll(ctx, c.oldPlace(), late.Version)), client.CodeNotFound)
+			}
 			if waiting := must(c.cat.SetAside(ctx, "news"))(t); len(waiting) > 0 {
 				t.Errorf("someone who stayed behind is asked to review %+v", waiting)
 			}
