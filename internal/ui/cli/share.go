@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/base/endtime"
@@ -60,11 +61,16 @@ func (u unshareCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	})
 }
 
-// noteWaitingGuests tells a writer that some guests have yet to get what she has just written.
+// guestsWait keeps a write from waiting for a catch-up, only to ask about its guests.
+const guestsWait = 500 * time.Millisecond
+
+// noteWaitingGuests tells a writer that some guests have yet to get what she has just saved.
 func (e *env) noteWaitingGuests(ctx context.Context, c *client.Client, scope string, w client.Written) {
-	if e.json || w.Resource == "" {
+	if e.json || w.State != client.Saved && w.State != client.Replicated {
 		return
 	}
+	ctx, cancel := context.WithTimeout(client.OnStale(ctx, func(client.Freshness) {}), guestsWait)
+	defer cancel()
 	shares, _ := c.Shares(ctx, client.Doc{Scope: scope, Resource: w.Resource}) // The write stands all the same.
 	for _, share := range shares {
 		if share.Behind {
