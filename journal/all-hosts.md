@@ -14,7 +14,7 @@ A host that keeps an item waiting far longer than another would loses it to that
 That is `carry.Orders`. A relay calls the other hosts only once its own has had no room, and lets them go 10 s after its last use for them. No message is new, and no reader moves.
 A host that is cut off is given two items at most, and loses them after a second. A host of an earlier version refuses, and the relay asks its own.
 
-A reader still goes back to its usual host 10 to 40 s after the heal. It used to go on asking the one that it had left, which no longer had a relay for it. Now it takes its requests along, and gives the new host 500 ms to name a relay.
+A reader goes back to its usual host once that has been well for 10 to 40 s, and now for 10 to 13 s if it still has a backlog. So a host that flaps draws nobody sooner than it did. It used to go on asking the one that it had left, which no longer had a relay for it. Now it takes its requests along, and gives the new host 500 ms to name a relay.
 
 ## Measured
 
@@ -32,12 +32,22 @@ Cells are the seconds until 99% of the slower side were current. Each is one run
 
 On whole peers, with the study's `lopsided-heal.json` and seed 8, the lone host's side took 46.9 s before and 23.7 s with the second row. New writes there took 21.0 and 2.4 s at p99. The other side went from 13.6 to 19.0 s.
 
+On seed 5 the lone host's side took 41.5 s with the fourth row, where the study had over 50. There, and on the slow seeds above, the relays were full and the hosts were not.
+A lone host can feed only ten relays, so each has twelve readers, while others are two thirds idle. These rows add to the fourth:
+
+| | Seed 1 | 2 | 3 | 4 | Whole peers, seed 5 |
+|---|---|---|---|---|---|
+| Readers with a backlog go back after 5 to 8 s | 13.0 | 26.1 | 14.6 | 14.3 | 41.9 |
+| After 10 to 13 s | 14.3 | 20.7 | 17.5 | 14.4 | |
+| They stay, and have the day's changes to the tree and against second copies | 12.9 | 20.1 | 24.7 | 12.8 | |
+| **Those, and they go back after 10 to 13 s** | **12.8** | **18.8** | **16.5** | **12.9** | **40.8** |
+
 ## What failed
 
 - **Moving every late request.** An item of 214 KB takes over a second on a full uplink. Each host in turn began it and was told to skip it, for 10 s.
-- **Going back early.** It gains in the simulation, because it happens to spread readers over more relays. On whole peers it gave 24.4 s against 23.7, and new writes took 5.7 s against 2.4.
+- **Going back in 1 to 4 s.** It gains in the simulation, because it happens to spread readers over more relays. On whole peers it gave 24.4 s against 23.7, and new writes took 5.7 s against 2.4.
   Readers that reach their usual host before that has their side's writes also upload them: 16 MB on one seed. `experiments/heal/return-early.patch` has it.
 
 ## What is left
 
-The slow seeds now wait for relays, and not for hosts. A lone host can feed only ten relays, so each has twelve readers and is full, while others are two thirds idle.
+On seed 5 of the whole peers, new writes take about half of the relays in use, and a quarter of the pool stays idle. The tree is planned for live writes, and calls no relay for a backlog.

@@ -94,19 +94,21 @@ func TestABacklogDoesNotWaitForHostsThatAreCutOffAgain(t *testing.T) {
 }
 
 // The host that a reader has left no longer has a relay for it.
-func TestAReaderThatGoesBackToItsHostTakesItsRequestsAlong(t *testing.T) {
+func TestReadersWithABacklogSoonGoBackToTheirHostsAndTakeTheirRequestsAlong(t *testing.T) {
 	slow.Test(t)
 	w, l := newLopsided(t, 130, 80) // So many that they spread over the hosts.
 	for _, reader := range l.readers {
 		reader.downlink.rate = mbit(1.2)
 	}
 	l.heal(mbit(100))
-	left, asked := map[*peer]bool{}, 0
+	left, moved, asked := map[*peer]bool{}, map[*peer]bool{}, 0
 	w.onSend = func(from, to *peer, m protocol.Message) {
 		switch m := m.(type) {
 		case *protocol.SetMode:
 			if to == l.lone {
 				left[from] = m.Mode != protocol.Full
+			} else if m.Mode == protocol.Full && slices.Contains(l.readers, from) {
+				moved[from] = true
 			}
 		case *protocol.WantBlobs:
 			if to == l.lone && left[from] {
@@ -120,6 +122,9 @@ func TestAReaderThatGoesBackToItsHostTakesItsRequestsAlong(t *testing.T) {
 	}
 	if len(left) < len(l.readers)/10 || storedBy(l.backlog, l.readers[1])() {
 		t.Fatalf("only %d readers went back with a backlog, so the test shows nothing", len(left))
+	}
+	if len(moved) < len(l.readers)/2 {
+		t.Errorf("only %d of %d readers have gone to the other two hosts", len(moved), len(l.readers))
 	}
 	if asked > len(left)/5 { // One may fall back on it while its new host is catching up.
 		t.Errorf("the %d readers that have left it asked it for blobs %d times", len(left), asked)
