@@ -180,6 +180,8 @@ const (
 	Bare
 	// Ahead marks an item of a [Preview], which comes before those that it needs and is not stored.
 	Ahead
+	// Recent marks stored content that came to its sender as a new write a moment ago.
+	Recent
 )
 
 // Item carries an item and its blobs. As decoded, neither is verified.

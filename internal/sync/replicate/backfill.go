@@ -8,6 +8,7 @@ import (
 
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/layout"
@@ -94,7 +95,8 @@ func (bf *backfill) listed(e *history.Entry, live, coming bool) {
 		blobs.Coming = true
 		s.asking.table.Want(s.n.now, blobs, wants.Live)
 	}
-	if !live && !bf.space.routes.missedInFailover(e) || !bf.hurry([]*history.Entry{e}, wants.Live) {
+	// A new write may have been missed. But to a device that has only just come, all are backlog.
+	if s := bf.space; !live && (!s.n.recent.Has(s.n.now, e.ID) || s.fresh.Phase() != freshness.Running) && !s.routes.missedInFailover(e) || !bf.hurry([]*history.Entry{e}, wants.Live) {
 		bf.want()
 	}
 }

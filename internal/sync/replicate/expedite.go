@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline/internal/base/collect"
 	"harborline/internal/sync/history"
 	"harborline/internal/sync/item"
 )
@@ -69,6 +70,21 @@ func (b *backlog) owedUpTo(e *history.Entry) (past []*history.Entry, movable boo
 	}
 	isPart := func(other *history.Entry) bool { return other.Kind == item.Part } // Each needs the one before it.
 	return past, !slices.Contains(past, e) || !begun && bytes <= maxExpedited && !slices.ContainsFunc(past, isPart)
+}
+
+// yieldBlobs takes blobs that have yet to begin out of the bulk lane, once a comparison's findings wait for it. New writes may be among those, or build on them.
+func (b *backlog) yieldBlobs() {
+	c := b.channel
+	if lane := c.queue.lanes[bulkLane]; len(lane) > 0 && lane[0].backfill && b.owes() {
+		c.queue.drop(func(o *outgoing) bool {
+			yields := o.lane == bulkLane && o.backfill && !o.remnant && o.entry != nil && c.link.writer.offsetOf(bulkLane, o) == 0
+			if yields {
+				collect.Put(&b.owed, o.entry, true)
+				b.blobs = slices.Insert(b.blobs, 0, o.entry)
+			}
+			return yields
+		})
+	}
 }
 
 func (o *outgoing) inBacklog() bool { return o.lane == bulkLane && !o.backfill && !o.ahead() }

@@ -280,7 +280,7 @@ func (fl *follower) queue(f *fed) (bytes int) {
 			o.message = &protocol.Item{Flags: o.flags, Item: whole.Item}
 		}
 	}
-	if o.small() && c.feed.takesFeed() {
+	if o.small() && (c.feed.takesFeed() || c.feed.isReader() && q.uplinkFull()) {
 		fl.listLarge()
 	}
 	if q.add(liveLane, &o); o.lane == liveLane {

@@ -25,6 +25,7 @@ func (in *intake) accepts(sc *history.Scope) bool {
 
 // screen deals with an item that needs no checking, and reports whether this is not one.
 func (in *intake) screen(m *protocol.Item) bool {
+	in.channel.link.n.recent.Take(in.channel.link.n.now, m)
 	isNew := in.isNew(m)
 	if s := in.channel.space; !isNew && s != nil {
 		s.swarm.came(m.Item, in.channel)
@@ -188,7 +189,7 @@ func (in *intake) onBlobs(m *protocol.Item) error {
 	s.n.stats.BlobsReceived += uint64(len(m.Item.Blobs))
 	c.receipts.acknowledge(e, m, false)
 	for _, other := range s.channels {
-		if other != c.feed.supplier() && (!other.host || !c.host) { // It may have compared while this node had nothing to send.
+		if other.feed.supplier() != c.feed.supplier() && (!other.host || !c.host) { // It may have compared while this node had nothing to send.
 			other.compare.book(e.Set(), pace.RetryEvery)
 		}
 	}

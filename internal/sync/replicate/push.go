@@ -96,6 +96,7 @@ func (s *space) spread(e *history.Entry, m *protocol.Item, from *channel) {
 	}
 	if from == nil && m.Item.Kind == item.Version {
 		s.n.lending.wroteAt = s.n.now
+		s.n.recent.Take(s.n.now, m)
 	}
 	relayed := &protocol.Item{Flags: m.Flags &^ (protocol.WantReceipt | protocol.Copy), Item: m.Item, Payload: m.Payload}
 	if kind := m.Item.Kind; from == nil && (kind == item.Version || kind == item.Note && len(s.graph.Hosts()) == 0) {

@@ -19,8 +19,8 @@ type sendQueue struct {
 	laden bool
 	front front
 	flow  uplink.Flow
-	// owesAsked is set after the turn of a live write that was late. What was asked for has the next: the others may build on it, and need never end.
-	owesAsked bool
+	// owesAsked is set after a late live write's turn: what was asked for has the next, since the others may build on it and need never end. passing is set while it may go ahead.
+	owesAsked, passing bool
 }
 
 // resend pushes a recent write of this node's to one more peer.
@@ -115,23 +115,26 @@ func (q *sendQueue) onWant(m *protocol.Want) {
 	}
 }
 
-// addStored queues items from disk, but for those that are already under way.
+// addStored queues items from disk, but for those that are already under way. A new write does not wait for the blobs of other repairs.
 func (q *sendQueue) addStored(lane laneID, list []*history.Entry, flags protocol.ItemFlags) {
 	if len(list) == 0 {
 		return
 	}
-	queued := q.channel.backlog.underWay(lane, list)
+	n, queued := q.channel.link.n, q.channel.backlog.underWay(lane, list)
+	listed := flags&protocol.Repair != 0 && q.uplinkFull() && slices.ContainsFunc(list, func(e *history.Entry) bool { return n.recent.Has(n.now, e.ID) })
 	for _, e := range list {
 		if queued[e] {
 			continue
 		}
 		queued[e] = true
 		q.channel.space.lackedBy(q.channel, e)
-		o := &outgoing{entry: e, flags: flags, remnant: e.Erased}
+		o := &outgoing{entry: e, flags: flags, remnant: e.Erased, listable: listed}
 		if e.Kind == item.Version && (!e.Saved() || workOf(e.Scope).handOver != nil) {
 			// It is news to everyone, and someone is waiting to hear that it is safe.
 			o.flags = flags&^protocol.Repair | protocol.WantReceipt
 			q.channel.keys.sendUnsavedNotes()
+		} else if q.channel.mayList(o) {
+			q.channel.list(o)
 		}
 		q.add(lane, o)
 	}
@@ -161,6 +164,7 @@ func (q *sendQueue) add(lane laneID, o *outgoing) {
 	if o.leaveOutCopies(); lane == liveLane && (!o.small() || c.pushBack.mayBeHeld(o) || slices.ContainsFunc(q.lanes[largeLane], o.follows)) {
 		lane = largeLane
 	}
+	o.flags, o.message = n.recent.Mark(n.now, o.id(), o.flags, o.message)
 	if o.lane = lane; !o.isItem() { // What comes from the feed keeps its age.
 		n.queuedItems++
 		o.queuedAt, o.serial = n.now, n.queuedItems

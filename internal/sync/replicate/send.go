@@ -9,22 +9,14 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
+	"harborline/internal/sync/urgency"
 )
 
-// laneID is a priority. Records go before any lane.
-type laneID uint8
+type laneID = urgency.Lane
 
 const (
-	// controlLane has what the gate never makes wait: receipts and wants.
-	controlLane laneID = iota
-	// liveLane has new writes. The large ones move to largeLane, so that small ones can pass them.
-	liveLane
-	largeLane
-	// storedLane has comparisons, hints and items that were asked for.
-	storedLane
-	// bulkLane has catch-up and imports.
-	bulkLane
-	laneCount
+	controlLane, liveLane, largeLane = urgency.Control, urgency.Live, urgency.Large
+	storedLane, bulkLane, laneCount  = urgency.Stored, urgency.Bulk, urgency.Lanes
 )
 
 // outgoing is a queued message. For an item it may be only the entry, until its turn comes.
@@ -103,6 +95,9 @@ func (o *outgoing) unfinished() bool {
 }
 
 func (o *outgoing) small() bool { return o.wholeSize() <= uplink.SmallWrite }
+
+// missed reports whether this is a small new write that did not reach the other end as one.
+func (o *outgoing) missed() bool { return o.flags&protocol.Recent != 0 && o.small() }
 
 // awaitsReceipt reports whether this is a live write whose author is waiting.
 func (o *outgoing) awaitsReceipt() bool {

@@ -108,11 +108,11 @@ func TestLittleIsWrittenWhileAFallIsBeingMeasured(t *testing.T) {
 	}
 }
 
-func TestOnASlowUplinkOnlyAFloodIsSoonLate(t *testing.T) {
-	for mbit, want := range map[float64]Class{25: Small, 100: Late} {
+func TestOnlyAFloodIsSoonLate(t *testing.T) {
+	for _, mbit := range []float64{25, 100} {
 		b := newBench(mbit)
 		b.fanOut(b.readers(20, Small), 10)
-		if b.After(Small, 2*lateAfter, false) != want || b.After(Small, lateAfter, true) != Late || b.After(Small, latest, false) != Late {
+		if b.After(Small, 2*lateAfter, false) != Small || b.After(Small, lateAfter, true) != Late || b.After(Small, latest, false) != Late {
 			t.Errorf("at %v Mbit/s a write is late too soon, or never", mbit)
 		}
 	}

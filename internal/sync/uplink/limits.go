@@ -7,18 +7,20 @@ const SmallWrite = 80 << 10
 
 // The order of sending.
 const (
-	// lateAfter is how long a small write keeps its right to go first. One that has waited
-	// longer is part of more than the uplink can carry, and must not hold up other spaces.
+	// lateAfter is how long a small write keeps its right to go first, if its space brings more than the uplink can carry.
 	lateAfter = 300 * time.Millisecond
-	// On a slow uplink, two or three writes that chance brings together take that long. So it may also wait for lateBehind bytes, up to latest.
-	lateBehind = 3 << 20
-	latest     = time.Second
-	// What does not go first shares the rest of the uplink by these weights.
+	// Any other keeps it until latest. It waits by chance, and would wait several times as long if later ones passed it.
+	latest = 3 * time.Second
+	// What does not go first shares the rest of the uplink by these weights, and so do small writes while they are behind.
 	fellowWeight   = 256
+	smallWeight    = 256
 	upstreamWeight = 64
 	lateWeight     = 16
 	largeWeight    = 8
-	catchUpWeight  = 1
+	// Backlogs get one part in backlogShare of that at least, and share it by these.
+	backlogShare  = 8
+	stockWeight   = 64
+	catchUpWeight = 1
 )
 
 // One path.

@@ -36,7 +36,7 @@ func (u *usage) served(now time.Time, r Request, waited time.Duration) {
 	u.fade(now)
 	if r.Class <= Late {
 		u.smallWrites, u.waited = u.smallWrites+1, u.waited+waited.Seconds()
-	} else if r.Class == CatchUp {
+	} else if r.Class.backlog() {
 		u.catchUp += float64(r.Bytes)
 	}
 }

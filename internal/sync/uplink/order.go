@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -25,14 +26,16 @@ const (
 	Upstream
 	// Large is a large live write, or something that was asked for.
 	Large
-	// CatchUp is a backlog or an import.
+	// Stock is a backlog for a relay, whose one copy serves many readers.
+	Stock
+	// CatchUp is any other backlog, or an import.
 	CatchUp
 	classCount
 )
 
 // After returns the class of a small live write that has waited so long. With floods set, its space is known to bring more than the uplink can carry.
 func (s *Scheduler) After(class Class, waited time.Duration, floods bool) Class {
-	if waited >= latest || waited >= lateAfter && (floods || !s.gauge.full || waited >= seconds(lateBehind, s.gauge.estimate)) {
+	if waited >= latest || waited >= lateAfter && (floods || !s.gauge.full) {
 		return Late
 	}
 	return class
@@ -41,7 +44,13 @@ func (s *Scheduler) After(class Class, waited time.Duration, floods bool) Class 
 // first reports whether the class goes before all that follow it. The others share what is left.
 func (c Class) first() bool { return c < Late }
 
-var weights = [classCount]float64{Late: lateWeight, Fellow: fellowWeight, Upstream: upstreamWeight, Large: largeWeight, CatchUp: catchUpWeight}
+// backlog reports whether no new write waits for the class.
+func (c Class) backlog() bool { return c >= Stock }
+
+var weights = [classCount]float64{
+	Across: smallWeight, Onward: smallWeight, Small: smallWeight,
+	Late: lateWeight, Fellow: fellowWeight, Upstream: upstreamWeight, Large: largeWeight, Stock: stockWeight, CatchUp: catchUpWeight,
+}
 
 // Flow is what one space has had of a Queue. The zero value has had nothing.
 type Flow struct{ finish [classCount - Late]float64 }
@@ -53,26 +62,71 @@ type Request struct {
 	// Serial orders small writes. The lower was queued earlier.
 	Serial uint64
 	Bytes  int
+	// Waited is how long a small write has been queued.
+	Waited time.Duration
 }
 
-// Queue orders requests. Small writes go first come, first served, since sharing would make
-// every write's last reader wait longer. The rest is start-time fair queueing among flows and classes.
-type Queue struct{ virtual float64 }
+// Queue orders requests.
+//
+//  1. Small writes go first come, first served, since sharing would make every write's last reader wait longer.
+//  2. The rest is start-time fair queueing among flows and classes.
+//  3. While small writes are behind, they together count as one more flow, since later ones may need what the rest brings.
+//  4. Backlogs queue apart, or those of twenty spaces would add up to more than any new write's weight.
+//     They get one part in backlogShare of what the small writes leave, and all that nothing else wants.
+type Queue struct {
+	virtual, backlogs float64
+	// behind is set if the last small write was late, and small is then what they have had.
+	behind bool
+	small  float64
+	// credit is the bytes that the others may have before a backlog is due.
+	credit int
+}
 
 // Before reports whether a should go before b. Of equals, the caller takes the one that has waited longer.
 func (q *Queue) Before(a, b Request) bool {
-	if a.Class.first() || b.Class.first() {
-		return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Serial, b.Serial)) < 0
+	inOrder := cmp.Compare(a.Class, b.Class)
+	if inOrder == 0 && (a.Class <= Late || a.Class == Upstream) {
+		inOrder = cmp.Compare(a.Serial, b.Serial)
 	}
-	return cmp.Or(cmp.Compare(q.start(a), q.start(b)), cmp.Compare(a.Class, b.Class)) < 0
+	switch {
+	case !q.behind && (a.Class.first() || b.Class.first()):
+		return inOrder < 0
+	case a.Class.backlog() != b.Class.backlog():
+		return a.Class.backlog() == (q.credit < 0)
+	}
+	return cmp.Or(cmp.Compare(q.start(a), q.start(b)), inOrder) < 0
 }
 
-func (q *Queue) start(r Request) float64 { return max(q.virtual, r.Flow.finish[r.Class-Late]) }
+func (q *Queue) start(r Request) float64 {
+	switch {
+	case r.Class.first():
+		return max(q.virtual, q.small)
+	case r.Class.backlog():
+		return max(q.backlogs, r.Flow.finish[r.Class-Late])
+	}
+	return max(q.virtual, r.Flow.finish[r.Class-Late])
+}
 
 // Serve counts a request against its flow.
 func (q *Queue) Serve(r Request) {
-	if !r.Class.first() {
-		q.virtual = q.start(r)
-		r.Flow.finish[r.Class-Late] = q.virtual + float64(r.Bytes)/weights[r.Class]
+	start := q.start(r)
+	finish := start + float64(r.Bytes)/weights[r.Class]
+	switch {
+	case r.Class.first():
+		if q.behind = r.Waited >= lateAfter; q.behind {
+			q.virtual, q.small = start, finish
+		}
+	case r.Class.backlog():
+		q.backlogs, r.Flow.finish[r.Class-Late], q.credit = start, finish, min(q.credit, 0)+(backlogShare-1)*r.Bytes
+	default:
+		q.virtual, r.Flow.finish[r.Class-Late], q.credit = start, finish, max(q.credit, 0)-r.Bytes
 	}
+}
+
+// Prefers reports whether a sender should wait with one request rather than another. A backlog's turn would follow those of all the other senders' backlogs.
+func (s *Scheduler) Prefers(from *Sender, a, b Request) bool {
+	if a.Class.backlog() != b.Class.backlog() && slices.ContainsFunc(s.waiting, func(other *Sender) bool { return other != from && other.request.Class.backlog() }) {
+		return b.Class.backlog()
+	}
+	return s.Sooner(a, b)
 }

@@ -363,7 +363,7 @@ func TestSpacesShareAlikeWhateverTheirAudience(t *testing.T) {
 func TestOrderOfClasses(t *testing.T) {
 	var q Queue
 	flow := new(Flow)
-	order := []Request{{Onward, flow, 9, 1}, {Small, flow, 1, 1}, {Small, flow, 2, 1}, {Late, flow, 0, 1}, {Large, flow, 0, 1}, {CatchUp, flow, 0, 1}}
+	order := []Request{{Onward, flow, 9, 1, 0}, {Small, flow, 1, 1, 0}, {Small, flow, 2, 1, 0}, {Late, flow, 0, 1, 0}, {Large, flow, 0, 1, 0}, {CatchUp, flow, 0, 1, 0}}
 	for i, a := range order {
 		for _, b := range order[i+1:] {
 			if !q.Before(a, b) || q.Before(b, a) {
