@@ -106,6 +106,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [One feed, and no work for lateness](feed.md) | It replaced rounds and shedding. On slow links p99 fell from 5-16 s to 1.1-1.7 s in the simulation |
 | [Live writes while the hosts catch up](heal.md) | The slowest write after a partition fell from 2-3 s to 0.5 s, but not where writes keep the latest chunks |
 | [A backlog leaves by all of a space's hosts](all-hosts.md) | After a partition that left one host half of the readers, they are current in 24 s, against 47 |
+| [A new write waits for no backlog](live-first.md) | Eight ways in which it did. One package now decides what is new, and backlogs together get an eighth |
 | [Backlogs from colleagues' devices](neighbours.md) | Fifty newcomers catch up 15 to 50% sooner in the simulation. A heal gains nothing |
 | [A space in a file](bundles.md) | It is one side of the usual conversation, written through the gate |
 | [Stable paths](stable-paths.md) | A reader keeps its source until that fails or refuses. It replaced steering by the second |
