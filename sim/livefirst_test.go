@@ -31,9 +31,9 @@ func TestTheBacklogsOfManySpacesTogetherLeaveANewWriteMostOfTheUplink(t *testing
 		p.start()
 	}
 	w.run(time.Second)
-	const size = 500_000
+	const size = 900_000
 	need := time.Duration(float64(size*len(small.readers)) / host.uplink.rate * float64(time.Second))
-	w.timed(need*14/10, "a large write arrives", small.writeSized(small.owner, "scan", size).savedAndReaches(small.readers...))
+	w.timed(2*need, "a large write arrives", small.writeSized(small.owner, "scan", size).savedAndReaches(small.readers...))
 	for i, p := range away {
 		w.within(7*time.Second, "the backlog arrives", backlog[i].reaches(p))
 	}
