@@ -43,3 +43,11 @@ func (p *Port) Delivered() bool {
 	p.mu.Unlock()
 	return tells && written && t.Delivered()
 }
+
+// Resent returns the bytes that are known to have been lost on the way, and sent again.
+func (p *Port) Resent() uint64 {
+	if t, tells := p.transport.(wire.Lossy); tells {
+		return t.Resent()
+	}
+	return 0
+}
