@@ -131,6 +131,7 @@ func (lv *liveness) streaming() bool {
 func (lv *liveness) onPong(heard time.Time) {
 	l := lv.link
 	n := l.n
+	l.writer.path.Resent(l.port.Resent())
 	trip, asked := n.uplink.Echo(n.now, heard, &l.writer.path)
 	if !asked {
 		return

@@ -46,7 +46,9 @@ func (st *steering) others() commitment {
 	if n.now.Sub(all.at) >= commitmentsLast {
 		*all = commitments{at: n.now}
 		for _, s := range n.order {
-			s.steering.commit()
+			if s.steering.commit(); s.relaying && s.steering.reportAt.IsZero() && n.cfg.Capacity == 0 && s.steering.capacity.Below(n.uplink.Load(n.now).Capacity) {
+				s.steering.reportAt = s.wakeIn(0) // It may have turned all its readers away, and so get no writes.
+			}
 			all.taken, all.standingBy = all.taken+s.steering.committed.taken, all.standingBy+s.steering.committed.standingBy
 			all.crowds += s.steering.committed.crowds
 		}
@@ -93,7 +95,11 @@ func (fd *feed) bookerIsGone() bool {
 func (st *steering) load() tree.Load {
 	n := st.space.n
 	others := st.others()
-	return tree.Load{Capacity: st.capacity.Read(n.now, cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity)), Taken: others.taken, StandingBy: others.standingBy}
+	reading := cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity)
+	if n.cfg.Capacity == 0 && n.uplink.Guessing() {
+		return tree.Load{Capacity: st.capacity.Guess(reading), Taken: others.taken, StandingBy: others.standingBy}
+	}
+	return tree.Load{Capacity: st.capacity.Read(n.now, reading), Taken: others.taken, StandingBy: others.standingBy}
 }
 
 // reportLoad tells the hosts that have booked this node what has changed.
@@ -115,7 +121,7 @@ func (st *steering) reportLoad() {
 			b.load, b.answered = *m, true
 			c.send(controlLane, m)
 		}
-		if loadOf(b.load).Deters(traffic) { // A relay with no readers gets no writes, and would never say that it has room again.
+		if loadOf(b.load).Deters(traffic) || st.capacity.Unsettled() { // A relay with no readers gets no writes, and would never say that it has room again.
 			st.reportAt = s.wakeIn(loadEvery)
 		}
 	}

@@ -65,7 +65,24 @@ func (p *Pulse) Beat(now time.Time) time.Time {
 type Steady struct {
 	capacity float64
 	at       time.Time
+	// guess is the last reading, if that was no more than a guess. lags is set while the readings are much higher.
+	guess float64
+	lags  bool
 }
+
+// Guess takes a reading that has yet to be borne out. It is planned with as it is, and is no reason to be wary of the next.
+func (s *Steady) Guess(reading float64) float64 {
+	*s = Steady{guess: reading}
+	return reading
+}
+
+// Below reports whether a reading is much higher than the capacity to plan with.
+func (s *Steady) Below(reading float64) bool {
+	return s.capacity > 0 && reading > noticeable*s.capacity
+}
+
+// Unsettled reports whether the capacity to plan with may soon change, though the uplink does not.
+func (s *Steady) Unsettled() bool { return s.guess > 0 || s.lags }
 
 // Read takes the latest reading, or zero for no known limit, and returns the capacity to plan with.
 // It follows a fall at once. Once there has been a limit, it is lifted only by degrees.
@@ -80,14 +97,14 @@ func (s *Steady) Read(now time.Time, reading float64) float64 {
 		kept := faded(now.Sub(s.at), steadySpan)
 		s.capacity = min(kept*s.capacity+(1-kept)*reading, fastest)
 	}
-	s.at = now
+	s.at, s.guess, s.lags = now, 0, s.Below(reading) && reading < fastest
 	return s.capacity
 }
 
 // Crowd reports whether so many readers are more than the uplink could serve by itself.
 // Fewer need no reserve: nearly every peer hosts such a space, and all would keep readers away that they have room for.
 func (s *Steady) Crowd(t Traffic, readers int) bool {
-	return float64(readers)*t.Rate > cmp.Or(s.capacity, narrowBelow)
+	return float64(readers)*t.Rate > cmp.Or(s.capacity, s.guess, narrowBelow)
 }
 
 // Unmeasured returns the capacity to plan with for an uplink that has never been found full, from the most that it has been seen to carry.

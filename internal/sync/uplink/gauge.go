@@ -1,6 +1,8 @@
 package uplink
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -28,9 +30,14 @@ type gauge struct {
 	bold int
 	// jitter and disorder are running averages of the readings'.
 	jitter, disorder time.Duration
+	// borne is set once samples have agreed on any capacity. pressedAt is when the writes last came near it.
+	borne     bool
+	pressedAt time.Time
+	// ceiling is the most that lost packets allow, or zero.
+	ceiling float64
 }
 
-// fall is a run of samples far below the capacity, which no reading has spoken against. Busy receivers give such samples
+// fall is a run of samples far below the capacity, or uneven ones below it, which no reading has spoken against. Busy receivers give such samples
 // too, but unevenly and not for long. So a fall is believed only once it has lasted, and only down to the best reading in it.
 type fall struct {
 	since   time.Time
@@ -57,13 +64,13 @@ func (g *gauge) least() float64 {
 
 // gain is how much faster than the capacity a probe goes. The queue that it makes must stand out from the jitter.
 func (g *gauge) gain() float64 {
-	return min(probeGain+float64(max(g.bold-1, 0))*boldGain+g.unevenness().Seconds()/burstLength.Seconds(), mostGain)
+	return min(probeGain+float64(max(g.bold-1, 0))*boldGain+g.unevenness().Seconds()/burstLength.Seconds(), mostGain, max(g.most()/g.estimate, 1))
 }
 
 // doubtful reports whether the capacity may be far too low: it has had no sample
 // lately, or none since it was set. A crowd of busy receivers looks like a slow uplink.
 func (g *gauge) doubtful(now time.Time) bool {
-	return now.Sub(g.sampledAt) >= staleAfter
+	return now.Sub(g.sampledAt) >= staleAfter && !g.capped()
 }
 
 // prove takes so many bytes that have left in so long, from start on. A provider's limit may let a short burst through faster.
@@ -79,6 +86,7 @@ func (g *gauge) prove(now, start time.Time, bytes int, took time.Duration) {
 		if bytes >= firstWindow { // Fewer would say how little was offered.
 			g.estimate = max(g.estimate, rate)
 		}
+	case g.capped(): // The bytes on other paths may have been dropped.
 	case g.doubtful(now) && float64(bytes) > mostGain*was*(took+providerBurst).Seconds(): // It was no guide at all.
 		*g = gauge{estimate: rate, restartedAt: now, jitter: g.jitter, disorder: g.disorder}
 	case float64(bytes) > probeGain*g.estimate*(took+providerBurst).Seconds(),
@@ -94,8 +102,34 @@ func (g *gauge) begin(now time.Time, capacity float64) {
 	g.probeAt = now.Add(drainTime)
 }
 
+// forget drops a low first guess that nothing has tested since. A crowd of starting devices looks like
+// a slow uplink, and nobody hands readers to one, so it would never be found out.
+func (g *gauge) forget(now time.Time) {
+	if g.full && !g.borne && g.estimate < swiftRate && now.Sub(g.pressedAt) >= mostPatience {
+		*g = gauge{}
+	}
+}
+
+// Guessing reports whether the capacity in Load has yet to be borne out.
+func (s *Scheduler) Guessing() bool { return s.gauge.full && !s.gauge.borne }
+
+// limit takes a new ceiling.
+func (g *gauge) limit(now time.Time, ceiling float64) {
+	if g.ceiling = ceiling; g.full && ceiling < g.estimate {
+		g.begin(now, ceiling)
+		g.passed, g.bold, g.sampledAt = 0, 0, now
+	}
+}
+
+func (g *gauge) most() float64 { return cmp.Or(g.ceiling, math.Inf(1)) }
+
+// capped reports whether packets have lately been lost at a pace that a probe would reach.
+func (g *gauge) capped() bool { return g.most() < probeGain*g.estimate }
+
 func (g *gauge) restart(now time.Time, capacity float64) {
-	*g = gauge{full: true, estimate: capacity, passed: g.passed, bold: g.bold, restartedAt: now, jitter: g.jitter, disorder: g.disorder}
+	capacity = min(capacity, g.most())
+	*g = gauge{full: true, estimate: capacity, passed: g.passed, bold: g.bold, restartedAt: now, jitter: g.jitter, disorder: g.disorder,
+		ceiling: g.ceiling, borne: g.borne, pressedAt: now}
 	for i := range g.samples {
 		g.samples[i] = capacity
 	}
@@ -152,7 +186,7 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 			g.samples[i] = max(sample, min(rate, spareGain*g.estimate))
 		}
 	}
-	if g.full && r.probe && r.held && !long && g.doubtful(now) && !r.start.Before(g.restartedAt) { // It has settled nothing.
+	if g.full && r.probe && r.held && !long && (g.doubtful(now) || g.agreed < borneAfter) && !r.start.Before(g.restartedAt) { // It has settled nothing.
 		g.probeAt = now
 	}
 	if r.shared && r.queue >= minGrowth {
@@ -170,16 +204,21 @@ func (g *gauge) add(now time.Time, rate float64) {
 		return
 	}
 	g.passed, g.calm, g.bold, g.sampledAt = 0, 0, 0, now
-	if agreement*rate < g.estimate {
+	low := agreement*rate < g.estimate
+	if low && (farBelow*rate < g.estimate || g.unevenness() > minGrowth) {
 		g.addLow(now, rate)
 		return
 	}
-	if g.agreed++; rate > agreement*g.estimate {
+	if g.agreed++; rate > agreement*g.estimate || low {
 		g.agreed = 0
 	}
+	g.borne = g.borne || g.agreed >= borneAfter
 	g.probeAt = now.Add(min(time.Duration(g.agreed)*probeEvery, mostPatience))
 	copy(g.samples[:], g.samples[1:])
-	g.samples[sampleCount-1] = max(min(rate, probeGain*g.estimate), minCapacity)
+	if low { // Too high a pace loses packets, so it counts twice.
+		g.samples[sampleCount-2] = rate
+	}
+	g.samples[sampleCount-1] = max(min(rate, probeGain*g.estimate, g.most()), minCapacity)
 	sorted := slices.Sorted(slices.Values(g.samples[:]))
 	// Only a probe that seems to make a queue gives a sample, so jitter leaves out the high ones.
 	if g.estimate = sorted[sampleCount/2]; g.jitter >= minGrowth/2 {

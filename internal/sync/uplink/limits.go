@@ -55,12 +55,14 @@ const (
 
 // The pace of the shared uplink. Rates are in bytes a second.
 const (
-	// unlimited is the pace of small writes on an uplink that has not been found full.
+	// unlimited is the pace of a few senders on an uplink that has not been found full.
 	unlimited = 5e9
-	// The rest then starts with firstFlight bytes, goes on at firstPace, and speeds up by searchGain in each round trip or two.
+	// A crowd then starts with firstFlight bytes, goes on at firstPace, and speeds up by searchGain in each round trip or two.
 	firstFlight = 2 * firstWindow
 	firstPace   = firstFlight / 0.1
 	searchGain  = 1.4
+	// Small writes may run firstBurst ahead of that pace: about what a router at 100 Mbit/s holds.
+	firstBurst = 15 * firstWindow
 	// Once it has been, small writes go at the capacity and the rest at spareGain times that, so that the router stays empty.
 	spareGain = 0.94
 	// Small writes may run routerQueue ahead of the pace, and the rest spareQueue. That covers a timer that fires late.
@@ -121,13 +123,34 @@ const (
 	boldest = 4
 	// A capacity that has had no sample for staleAfter is doubtful.
 	staleAfter = 2 * mostPatience
-	// The capacity is the median of sampleCount samples. It falls far only after fallAfter.
+	// It is borne out once borneAfter samples in a row have agreed.
+	borneAfter = 2
+	// The capacity is the median of sampleCount samples. It falls by over farBelow only after fallAfter.
+	farBelow    = 1.4
 	sampleCount = 5
 	fallAfter   = 1500 * time.Millisecond
 	// While echoes are uneven, a busy uplink is taken to carry at most plateauGain times what it has lately sent.
 	plateauGain = 1.03
 	// minCapacity is 64 kbit/s.
 	minCapacity = 8e3
+)
+
+// Finding that the capacity is too high.
+const (
+	// Writes are near the capacity from this share of it.
+	nearCapacity = 0.75
+	// They are judged stretchBytes at a time. An overrun loses overrunLoss of them, beyond unusual times the usual.
+	stretchBytes = 512 << 10
+	overrunLoss  = 0.02
+	unusual      = 3
+	// strayBytes before each echo do not count. TCP sends two packets again whenever a machine stops for a moment.
+	strayBytes = 3 << 10
+	// The capacity then falls by leastCut to mostCut. It may be twice as much again after ceilingDoubles.
+	leastCut       = 0.05
+	mostCut        = 0.15
+	ceilingDoubles = 45 * time.Second
+	// harmLasts is how long TCP may go on repairing an overrun.
+	harmLasts = 700 * time.Millisecond
 )
 
 // Finding that it has become far slower.

@@ -7,7 +7,9 @@ import "time"
 type Path struct {
 	// Of the bytes sent, those up to marked are followed by a mark, and those up to arrived are off the network.
 	sent, marked, arrived uint64
-	wroteAt               time.Time
+	// followed is where the last mark was, however long ago.
+	followed uint64
+	wroteAt  time.Time
 	// last is the size of the last write.
 	last int
 	// marks have had no echo yet, oldest first.
@@ -31,6 +33,9 @@ type Path struct {
 	stalls   stalls
 	// shut is set if Room last found the window full, for a class that does not go first.
 	shut bool
+	// Of the bytes that TCP has resent, so many have been counted. pressure is that of the writes since the last mark.
+	resent, counted uint64
+	pressure        pressure
 }
 
 type mark struct {
@@ -38,6 +43,9 @@ type mark struct {
 	// offset is the bytes sent before it, and flight how many of those were on their way.
 	offset uint64
 	flight int
+	// follows is the bytes since the mark before, and pressure is theirs.
+	follows  int
+	pressure pressure
 	// The last echo before it came at heardAt, after heardTrip.
 	heardAt   time.Time
 	heardTrip time.Duration
@@ -133,7 +141,8 @@ func (p *Path) Stuck() bool { return len(p.marks) == 0 && p.Flight() >= p.limit(
 func (p *Path) Mark(now time.Time) {
 	p.forget(now)
 	p.marked = p.sent
-	p.marks = append(p.marks, mark{at: now, offset: p.sent, flight: p.Flight(), heardAt: p.stalls.heardAt, heardTrip: p.stalls.trip})
+	p.marks = append(p.marks, mark{at: now, offset: p.sent, flight: p.Flight(), follows: int(p.sent - p.followed), pressure: p.pressure, heardAt: p.stalls.heardAt, heardTrip: p.stalls.trip})
+	p.followed, p.pressure = p.sent, pressure{}
 }
 
 // OldestMark returns when the oldest mark that has had no echo was written, or zero.

@@ -25,6 +25,9 @@ type bench struct {
 	rand *rand.Rand
 	// holds is the length of the router's queue, or zero for no limit. Connections take turns at a full one, as under TCP.
 	holds time.Duration
+	// drops is the length of a queue that drops what does not fit, and strays the share of packets that are dropped anyway.
+	drops  time.Duration
+	strays float64
 	// loss is the share of marks that wait 200 to 600 ms for a lost packet.
 	loss float64
 	// queues has the router's queue at each write.
@@ -88,6 +91,9 @@ type reader struct {
 	left, got       int
 	// socket has the writes that have yet to enter the router.
 	socket []unsent
+	// missing counts the packets that wait to be sent again, and held the marks behind them. again is the bytes that have been.
+	missing, held int
+	again         uint64
 }
 
 type unsent struct {
@@ -130,6 +136,10 @@ func (r *reader) write(bytes int, mark bool) {
 }
 
 func (r *reader) transmit() {
+	if r.b.drops > 0 {
+		r.transmitPackets()
+		return
+	}
 	for b := r.b; len(r.socket) > 0; r.socket = r.socket[1:] {
 		u := &r.socket[0]
 		bytes := u.bytes
