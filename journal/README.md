@@ -80,6 +80,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [One scheduler for the uplink](uplink.md) | An import at 1 Mbit/s sends 98% useful bytes, against 2% |
 | [Proofs raise the uplink's estimate, and long readings lower it](estimate.md) | p99 delivered in a run's first 15 s fell from 2,647 ms to between 536 and 891 |
 | [A pace below the capacity](pace.md) | With six backlogs, the last hop of a live write is 15 to 41 ms late at p99, against over 250 |
+| [The steady tail](steady-tail.md) | Lost packets made 86% of the slowest deliveries, and hosts kept readers beside relays with room |
 | [An uplink that suddenly becomes slower](sudden-fall.md) | The fall is found in about a second, and the median delivery after one is 0.6 s, against 3 to 9 |
 | [Lost packets, and fewer marks](stalls-and-marks.md) | A backlog fills nine tenths of a lossy link, against six. Marks were not cut |
 | [Second copies on slow links](second-copies.md) | Slow hosts send 1.2 times what is needed, against 1.3 to 1.4. The heaviest schedules still use most of their minute |
