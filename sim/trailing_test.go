@@ -119,3 +119,20 @@ func TestARequestThatCrossesItsAnswerBringsNoSecondCopy(t *testing.T) {
 		t.Errorf("relays sent %d of %d copies twice", twice, len(sent))
 	}
 }
+
+func TestANotePassesABurstThatASlowReaderCannotTake(t *testing.T) {
+	slow.Test(t)
+	for _, size := range []int{60_000, 200_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			w, n := newNewsroom(t, 1)
+			n.ada.downlink.rate = mbit(1)
+			w.run(15 * time.Second)
+			for i := range 9_000_000 / size {
+				n.writeSized(n.ben, fmt.Sprint("photo", i), size)
+				w.run(10 * time.Millisecond)
+			}
+			w.within(10*time.Second, "the note arrives", storedBy([]*write{n.writeSized(n.owner, "note", 100)}, n.ada))
+			w.within(2*time.Minute, "so does the burst", storedBy(n.writes, n.ada))
+		})
+	}
+}

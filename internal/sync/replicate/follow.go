@@ -27,9 +27,8 @@ type spaceFeed struct {
 	// repairs counts those that have gone in since repairsFrom.
 	repairs     int
 	repairsFrom time.Time
-	// lastLive is the serial of the latest entry that is of a new write, which was added at lastLiveAt.
-	lastLive   uint64
-	lastLiveAt time.Time
+	// lastLive is the serial of the latest entry that is of a new write.
+	lastLive uint64
 }
 
 // fedRepair are the flags of a listing in a feed that is not of a new write.
@@ -60,7 +59,7 @@ func (sf *spaceFeed) add(e *history.Entry, m protocol.Message, flags protocol.It
 		f.blobs = st.next
 	}
 	if flags&protocol.Live != 0 {
-		sf.lastLive, sf.lastLiveAt = f.serial, s.n.now
+		sf.lastLive = f.serial
 	}
 	sf.Append(f, f.size())
 }
@@ -247,7 +246,7 @@ func (fl *follower) refill() {
 	for bytes := 0; bytes < uplink.SmallWrite; c.space.feed.Pass(&fl.cursor) {
 		f := fl.next()
 		if f == nil || fl.marked() || len(q.lanes[largeLane]) >= maxQueuedLive || len(q.lanes[largeLane]) > 0 && f.serial > c.space.feed.lastLive ||
-			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 && !fl.tooLateForBlobs(f) || !c.withRelay() && asked) {
+			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 && c.link.n.now.Sub(f.queuedAt) < shared.LongestWait || !c.withRelay() && asked) {
 			return
 		}
 		bytes += fl.queue(f)
@@ -298,9 +297,9 @@ func (fl *follower) tooLateForPieces(f *fed) bool {
 	return c.space.brake.On() || c.lag.reasons&lagQueued != 0 || c.link.n.now.Sub(f.queuedAt) >= freshness.LagAfter
 }
 
-// tooLateForBlobs reports whether an entry is to go as a listing, and to pass large writes. The other end fetches its blobs as a backlog, the newest first.
+// tooLateForBlobs reports whether the next entry is to go as a listing. The other end fetches its blobs as a backlog, the newest first.
 func (fl *follower) tooLateForBlobs(f *fed) bool {
-	return shared.TooLate(fl.channel.link.n.now, f.queuedAt, fl.channel.space.feed.lastLiveAt)
+	return shared.TooLate(fl.channel.link.n.now.Sub(f.queuedAt), fl.channel.space.feed.Behind(fl.cursor))
 }
 
 // listLarge sends ahead, without their blobs, the large versions that are queued. Small ones that pass them may build on them.
