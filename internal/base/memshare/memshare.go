@@ -7,6 +7,7 @@ package memshare
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -39,11 +40,12 @@ type Pool struct {
 
 	mu     sync.Mutex
 	paused map[*pause]bool
+	lines  map[line]*semaphore.Weighted
 }
 
 // NewPool returns one with so many bytes for each use. A request that has waited for patience is refused.
 func NewPool(buffers, whole int64, patience time.Duration) *Pool {
-	p := &Pool{size: [uses]int64{Buffers: buffers, Lists: buffers, Whole: whole, Stored: whole}, patience: patience, paused: map[*pause]bool{}}
+	p := &Pool{size: [uses]int64{Buffers: buffers, Lists: buffers, Whole: whole, Stored: whole}, patience: patience, paused: map[*pause]bool{}, lines: map[line]*semaphore.Weighted{}}
 	for use, size := range p.size {
 		p.free[use] = semaphore.NewWeighted(size)
 	}
@@ -83,12 +85,48 @@ func Take(ctx context.Context, use Use, n int64) error {
 	n = min(n, s.pool.size[use])
 	if !s.pool.free[use].TryAcquire(n) {
 		go s.pool.endPauses(ctx, use)
-		if s.pool.free[use].Acquire(ctx, n) != nil {
+		if s.pool.queue(ctx, use, n) != nil {
 			return context.Cause(ctx)
 		}
 	}
 	s.held[use] = n
 	return nil
+}
+
+// TryTake is [Take] if that need not wait, and reports whether it is.
+func TryTake(ctx context.Context, use Use, n int64) bool {
+	s, ok := ctx.Value(shareKey{}).(*share)
+	if !ok {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n = min(n, s.pool.size[use]); s.held[use] == 0 && s.pool.free[use].TryAcquire(n) {
+		s.held[use] = n
+	}
+	return s.held[use] > 0
+}
+
+// queue has requests of about one size stand in one line, and the lines take turns. So a small one is behind one large one, and not behind all.
+func (p *Pool) queue(ctx context.Context, use Use, n int64) error {
+	in := line{use, bits.Len64(uint64(n))}
+	p.mu.Lock()
+	if p.lines[in] == nil {
+		p.lines[in] = semaphore.NewWeighted(1)
+	}
+	front := p.lines[in]
+	p.mu.Unlock()
+	if err := front.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer front.Release(1)
+	return p.free[use].Acquire(ctx, n)
+}
+
+// line is where the requests wait whose sizes have so many bits.
+type line struct {
+	use  Use
+	bits int
 }
 
 // Release gives back all that a request has taken. It may take again.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"time"
@@ -13,10 +14,21 @@ func (c *call) admit() error {
 	if c.r.ContentLength < 0 || c.r.ContentLength > smallBody {
 		c.r.Body = pausableBody{c.r.Body, c}
 	}
-	if c.r.ContentLength < 0 {
-		return c.take(memshare.Buffers, streamBuffers)
+	if c.r.ContentLength >= 0 {
+		return c.takeBuffers(c.r.ContentLength)
+	} else if memshare.TryTake(c.ctx, memshare.Buffers, streamBuffers) {
+		return nil
 	}
-	return c.takeBuffers(c.r.ContentLength)
+	// A stream may turn out to be small, and then need not wait.
+	start, err := io.ReadAll(io.LimitReader(c.r.Body, smallBody+1))
+	if err != nil {
+		return err
+	} else if len(start) <= smallBody {
+		c.r.Body, c.r.ContentLength = io.NopCloser(bytes.NewReader(start)), int64(len(start))
+		return nil
+	}
+	c.r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), c.r.Body))
+	return c.take(memshare.Buffers, streamBuffers)
 }
 
 // takeBuffers waits for those that carry content of some size, in or out.
