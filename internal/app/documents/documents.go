@@ -2,13 +2,8 @@
 package documents
 
 import (
-	"cmp"
-	"context"
 	"io"
 	"io/fs"
-	"math"
-	"slices"
-	"strings"
 	"time"
 
 	"harborline/internal/app/guard/disclosure"
@@ -31,7 +26,6 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
-	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
@@ -72,83 +66,6 @@ const (
 	plainMode      fs.FileMode = 0o644
 	ExecutableMode fs.FileMode = 0o755
 )
-
-// List returns the documents of a scope, by path.
-func (s *Service) List(scope string, opts schema.ListOptions) ([]schema.Document, error) {
-	return s.ListPage(scope, opts, "", 0)
-}
-
-// ListPage returns the part of List after a path, if that is named, and at most limit documents, unless that is zero.
-func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, limit int) ([]schema.Document, error) {
-	in, err := s.Names.ReadableScope(scope)
-	if err != nil {
-		return nil, err
-	}
-	if !opts.Partial {
-		if err := cmp.Or(s.Finder.AwaitKeys(in), s.Finder.CheckNamed(in)); err != nil {
-			return nil, err
-		}
-	}
-	var entries []vault.Entry
-	if after == "" && limit == 0 {
-		entries, err = s.listWhole(in, opts)
-	} else {
-		entries, err = s.Vault.ListPage(in, vault.Page{Prefix: opts.Prefix, After: after, Limit: cmp.Or(limit, math.MaxInt32), Deleted: opts.Deleted, SetAside: opts.SetAside})
-	}
-	if err != nil {
-		return nil, err
-	}
-	docs, authorOf := make([]schema.Document, 0, len(entries)), s.Catalog.AuthorsIn(in.Space)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Path, opts.Prefix) && !s.Catalog.IsHeldBack(entry) {
-			doc := s.Finder.DescribeDocument(s.listed(entry), authorOf)
-			doc.OnlySetAside = entry.OnlySetAside()
-			doc.Undecided = opts.Undecided && s.isUndecided(entry)
-			docs = append(docs, doc)
-		}
-	}
-	return docs, nil
-}
-
-// isUndecided reads the version of a listing, which leaves out its asks. In doubt it is.
-func (s *Service) isUndecided(listed vault.Entry) bool {
-	whole, err := s.Vault.Stat(listed.Scope, listed.Resource, listed.Version)
-	listed.Asks = whole.Asks
-	return err != nil || s.Settler().Undecided(s.Life.Ctx, listed)
-}
-
-// listUnlocked lists the live documents. One may have become locked since the wait for keys, and would then be missing or old.
-func (s *Service) listUnlocked(in vault.Scope, opts schema.ListOptions) ([]vault.Entry, error) {
-	ctx, cancel := context.WithTimeout(s.Life.Ctx, awaitsync.JoinWait)
-	defer cancel()
-	for {
-		looked := time.Now()
-		listing, err := s.Vault.ListUnder(in, opts.Prefix)
-		if err != nil || listing.Locked == 0 || opts.Partial {
-			return listing.Entries, err
-		} else if err := s.Finder.AwaitKeys(in); err != nil {
-			return nil, err
-		} else if lifetime.Pause(ctx, looked) != nil {
-			return nil, s.Names.Arrival.ErrBehind(in.Space, freshness.Fetching)
-		}
-	}
-}
-
-func (s *Service) listWhole(in vault.Scope, opts schema.ListOptions) ([]vault.Entry, error) {
-	entries, err := s.listUnlocked(in, opts)
-	var deleted, setAside []vault.Entry
-	if err == nil && opts.Deleted {
-		deleted, err = s.Vault.ListDeleted(in)
-	}
-	if err == nil && opts.SetAside {
-		setAside, err = s.Vault.ListSetAside(in)
-	}
-	if len(deleted)+len(setAside) > 0 {
-		entries = slices.Concat(entries, deleted, setAside)
-		slices.SortStableFunc(entries, func(a, b vault.Entry) int { return cmp.Compare(a.Path, b.Path) })
-	}
-	return entries, err
-}
 
 // Stat returns a document's current version. A deleted document is found only by its resource ID.
 func (s *Service) Stat(doc schema.Doc) (schema.Document, error) {

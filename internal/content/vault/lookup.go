@@ -1,7 +1,6 @@
 package vault
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -12,7 +11,6 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/replicate"
 )
 
 // ConflictName turns "a/b.md" into "a/b (conflict MARK).md", within the limits of a path.
@@ -24,7 +22,7 @@ func markedName(clash, mark string) string {
 	if ext == name || len(ext) > 16 {
 		ext = ""
 	}
-	suffix := " (" + mark + ")" + ext
+	suffix := markOpening + mark + ")" + ext
 	room := min(document.MaxName, document.MaxPath-len(dir)) - len(suffix)
 	if room < 0 {
 		dir, room = "", document.MaxName-len(suffix)
@@ -241,142 +239,5 @@ func (v *Vault) listUnlisted(in Scope, setAside bool) (entries []Entry, _ error)
 	return entries, nil
 }
 
-// Listing is the documents of a scope.
-type Listing struct {
-	// Entries are in order of path.
-	Entries []Entry
-	// Locked counts the documents whose latest version waits for its key. One
-	// with an earlier readable version is also among the Entries.
-	Locked int
-}
-
-// List returns the documents of a scope, without the deleted ones.
-func (v *Vault) List(in Scope) (Listing, error) {
-	s, err := v.scope(in)
-	if err != nil {
-		return Listing{}, err
-	}
-	return s.list(v.node.Latest.Documents(in.Space, in.ID), nil)
-}
-
-// ListUnder is List for the paths that start with prefix. As a rule the path
-// index knows them: it then opens no version, and leaves Parents out.
-func (v *Vault) ListUnder(in Scope, prefix string) (Listing, error) {
-	s, err := v.scope(in)
-	if err != nil {
-		return Listing{}, err
-	}
-	var found []item.ResourceID
-	all := prefix == ""
-	if !all {
-		s.withPaths(func(x *pathIndex) {
-			// The name that a clash gives a document depends on the others.
-			all = len(x.clashes)+len(x.unread) > 0
-			for resource, slot := range x.slots {
-				if slot.live && strings.HasPrefix(slot.path, prefix) {
-					found = append(found, resource)
-				}
-			}
-		})
-	}
-	var docs []replicate.Document
-	if all {
-		docs, found = v.node.Latest.Documents(in.Space, in.ID), nil
-	}
-	for _, resource := range found {
-		if doc, ok := v.node.Latest.Document(in.Space, resource); ok {
-			docs = append(docs, doc)
-		}
-	}
-	indexed := make([]*slot, len(docs))
-	s.withPaths(func(x *pathIndex) {
-		for i := range docs {
-			indexed[i] = x.slots[docs[i].Resource]
-		}
-	})
-	listing, err := s.list(docs, indexed)
-	listing.Entries = slices.DeleteFunc(listing.Entries, func(e Entry) bool { return !strings.HasPrefix(e.Path, prefix) })
-	return listing, err
-}
-
-// describes reports whether the slot is of the version that show would pick.
-func (sl *slot) describes(doc *replicate.Document) bool {
-	return sl != nil && !sl.isCopy && !doc.Damaged && len(doc.Unseen) == 0 && len(doc.Heads) == 1 && doc.Heads[0] == sl.version
-}
-
-// list describes documents. indexed, unless nil, has the slot of each or nil.
-func (s *scope) list(docs []replicate.Document, indexed []*slot) (Listing, error) {
-	entries, locked, failures := make([]Entry, len(docs)), make([]bool, len(docs)), make([]error, len(docs))
-	inParallel(len(docs), 64, func(i int) {
-		if doc := &docs[i]; indexed != nil && indexed[i].describes(doc) {
-			if sl := indexed[i]; sl.live {
-				entries[i] = Entry{
-					Scope: s.Scope, Resource: sl.resource, Version: sl.version, Author: sl.author,
-					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Written: sl.written, Action: sl.action, Since: sl.since, Marks: sl.marks,
-					Heads: doc.Heads, SetAside: doc.SetAside, Disputed: doc.Disputed, Partial: doc.Partial, Pinned: doc.Pinned, Previewed: doc.Previewed,
-				}
-			}
-			return
-		}
-		shown, err := s.show(docs[i])
-		if locked[i], failures[i] = shown.locked, err; err == nil && shown.live() {
-			entries[i] = shown.entry()
-		}
-	})
-	listing := Listing{Entries: slices.DeleteFunc(entries, func(e Entry) bool { return e.Path == "" })}
-	for i, err := range failures {
-		switch s.noteDamage(err); {
-		case isPassing(err):
-			return Listing{}, err
-		case locked[i]:
-			listing.Locked++
-		}
-	}
-	if nameClashes(listing.Entries) {
-		s.withPaths(func(*pathIndex) {}) // Only the index notices when such a name changes.
-	}
-	return listing, nil
-}
-
-// nameClashes sorts entries by path, and gives each the name that Lookup knows it by. It reports whether any clash.
-func nameClashes(entries []Entry) bool {
-	if !sortByPath(entries) {
-		return false
-	}
-	x := pathIndex{byPath: make(map[string][]*slot, len(entries)), clashes: map[string]struct{}{}}
-	for i := range entries {
-		e := &entries[i]
-		x.setPath(e.Path, append(x.byPath[e.Path], &slot{resource: e.Resource, live: true}))
-	}
-	names := map[item.ResourceID]string{}
-	for name, loser := range x.renames() {
-		names[loser.resource] = name
-	}
-	for i := range entries {
-		entries[i].Path = cmp.Or(names[entries[i].Resource], entries[i].Path)
-	}
-	sortByPath(entries)
-	return true
-}
-
-// sortByPath orders entries by path and then by their claim to it, and reports whether two
-// share a path. An Entry is large, so it sorts their positions and moves each once.
-func sortByPath(entries []Entry) (clash bool) {
-	order := make([]int, len(entries))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortFunc(order, func(i, j int) int {
-		a, b := &entries[i], &entries[j]
-		if byPath := strings.Compare(a.Path, b.Path); byPath != 0 {
-			return byPath
-		}
-		return cmp.Or(cmp.Compare(a.Since, b.Since), bytes.Compare(a.Resource[:], b.Resource[:]))
-	})
-	unsorted := slices.Clone(entries)
-	for to, from := range order {
-		entries[to] = unsorted[from]
-		clash = clash || to > 0 && entries[to].Path == entries[to-1].Path
-	}
-	return clash
-}
+// markOpening comes before the mark in a [markedName].
+const markOpening = " ("

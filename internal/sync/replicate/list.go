@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"errors"
+	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/history"
@@ -64,6 +65,7 @@ func (rd *Reader) Documents(space authority.SpaceID, in authority.ScopeID) (list
 		if sc == nil {
 			return false
 		}
+		list = slices.Grow(list, max(0, len(sc.Documents)-from))
 		for _, d := range pageOf(sc.Documents, from) {
 			if len(d.Versions) > 0 {
 				list = append(list, describeDocument(d))

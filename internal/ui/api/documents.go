@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"iter"
 	"net/http"
 
 	"harborline/client"
@@ -10,24 +11,24 @@ import (
 
 func documentRoutes() []route {
 	return []route{
-		get("/v1/documents", "List the documents of a scope",
+		getEach("/v1/documents", "List the documents of a scope",
 			with([]param{scopeParam, {"prefix", "Keep the paths that start with this.", false}, {"deleted", "true: include deleted documents.", false},
 				{"set_aside", "true: include documents that have no version but those which wait for review.", false},
 				{"undecided", "true: mark the files whose clash nobody has decided. That takes reading them.", false},
 				{"partial", "true: list what can be read, even if some latest versions wait for their key.", false}}, pageParams("path")...),
-			func(c *call) (_ []client.Document, err error) {
+			func(c *call) (_ iter.Seq[client.Document], err error) {
 				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted"), SetAside: c.flag(&err, "set_aside"), Partial: c.flag(&err, "partial"), Undecided: c.flag(&err, "undecided")}
 				if err != nil {
 					return nil, err
 				}
-				after, limit, err := c.page()
+				after, limit, err := c.wantedPage()
 				if err != nil {
 					return nil, err
 				}
 				if _, err := c.dateAnswer(); err != nil {
 					return nil, err
 				}
-				return c.peer.Documents.ListPage(c.query.Get("scope"), opts, after, limit)
+				return c.peer.Documents.ListPage(c.ctx, c.query.Get("scope"), opts, after, limit)
 			}),
 		get("/v1/document", "A document's current version and state", docParams,
 			func(c *call) (doc client.Document, _ error) {

@@ -13,6 +13,8 @@ const (
 	allBuffers    = 256 << 20
 	streamBuffers = 8 << 20
 	bodyCopies    = 4
+	// heldList is how much of a list is made before any is sent. It has about 9,000 documents.
+	heldList = streamBuffers / 2
 	// allWhole bounds the content that requests hold whole, each of which makes a few copies of it. Larger content is held alone.
 	allWhole = 64 << 20
 	// smallBody is the largest that never waits for memory, since it takes little more than its connection.

@@ -142,13 +142,18 @@ func pageParams(key string) []param {
 	}
 }
 
-// page reads which part of a list is wanted, and waits for the memory to make it.
+// page is wantedPage, and waits for the memory to make it.
 func (c *call) page() (after string, limit int, err error) {
+	if after, limit, err = c.wantedPage(); err == nil {
+		err = c.take(memshare.Lists, streamBuffers)
+	}
+	return after, limit, err
+}
+
+// wantedPage reads which part of a list is wanted.
+func (c *call) wantedPage() (after string, limit int, err error) {
 	if parse(c, &err, "limit", "500", &limit, strconv.Atoi); err == nil && (limit < 0 || limit > client.MaxPage) {
 		err = client.Errorf(client.CodeInvalid, "a page has 1 to %d entries", client.MaxPage)
-	}
-	if err == nil {
-		err = c.take(memshare.Lists, streamBuffers)
 	}
 	return c.query.Get("after"), limit, err
 }

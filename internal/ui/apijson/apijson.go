@@ -3,6 +3,7 @@ package apijson
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"iter"
 
@@ -18,15 +19,15 @@ func Marshal(value any) ([]byte, error) { return json.Marshal(value, options) }
 // WriteList writes a list and a newline, without holding it all. After an error the list is not closed, so that nobody takes it for whole.
 func WriteList[Entry any](w io.Writer, entries iter.Seq2[Entry, error]) error {
 	out, separator := bufio.NewWriterSize(w, 64<<10), ""
-	_ = out.WriteByte('[') // Later writes report it.
+	_ = out.WriteByte('[')                      // Later writes report it.
+	text, held := new(bytes.Buffer), new(Entry) // Both serve every entry.
 	for entry, err := range entries {
-		var text []byte
-		if err == nil {
-			text, err = Marshal(entry)
+		if *held = entry; err == nil {
+			err = json.MarshalWrite(text, held, options)
 		}
 		if err == nil {
 			_, _ = out.WriteString(separator)
-			_, err = out.Write(text)
+			_, err = text.WriteTo(out)
 		}
 		if separator = ","; err != nil {
 			return err
