@@ -129,6 +129,9 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
 	case item.Salvage:
 		s.noteSalvage(it)
 	case item.Version:
+		if it.Author != v.me {
+			s.noteOvertaking()
+		}
 		s.noteSalvage(it)
 		v.recent.put(it, payload, v.config.Now())
 		s.mark(it.Resource, change{version: it.ID})

@@ -14,12 +14,22 @@ import (
 // an envelope for every reader. It waits briefly for the epoch, and then for as long as the envelopes may take.
 // Each device waits a little more or less, so that if the maker has gone, one makes the key and the others wait for that one.
 // Every further epoch doubles the wait, so a key that is only late does not make many more.
-// A device that is catching up cannot tell that there is no key, so it waits for that too. See journal/overload.md.
+// A device that is catching up cannot tell that there is no key, so it waits for that too. But keys pass a backlog,
+// so once it has waited its time, the next version that comes shows that the key is not on its way. See journal/overload.md.
 
 // expectKey follows new records.
 func (s *scope) expectKey(records []*authority.Record) {
 	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.IsCut() && r.Signer() != s.v.me }) {
 		s.cutAt.Store(new(s.v.config.Now()))
+	}
+}
+
+// noteOvertaking follows a version from another device.
+func (s *scope) noteOvertaking() {
+	if revokedAt := s.cutAt.Load(); revokedAt != nil {
+		if now := s.v.config.Now(); now.Sub(*revokedAt) < longestKeyWait {
+			s.overtakenAt.Store(new(now))
+		}
 	}
 }
 
@@ -51,7 +61,14 @@ func (s *scope) keyIsComing() bool {
 		}
 		since, wait = latest, min((wait+time.Duration(readers)*envelopeTakes)<<min(epochs-1, maxDoublings), longestFanOut)
 	}
-	return now.Sub(since) < wait+s.v.turnToMakeKey()+slack || s.v.node.Freshness(s.Space, s.ID).State.InProgress()
+	due, copied := since.Add(wait+s.v.turnToMakeKey()), s.v.node.Freshness(s.Space, s.ID)
+	if epochs > 0 { // An envelope may take a question and its answer, which no backlog is behind.
+		due, slack = due.Add(slack), 0
+	}
+	if last := s.overtakenAt.Load(); last != nil && last.After(due) && (copied.State.InProgress() || copied.HistoryToCome) {
+		return false
+	}
+	return now.Before(due.Add(slack)) || copied.State.InProgress()
 }
 
 // turnToMakeKey is this device's share of keyTurns. Few have an early turn and most a late one, so however many are waiting, the first is nearly alone.
