@@ -87,7 +87,11 @@ func (n *node) remove(k key) {
 	n.summed = false
 	f := n.fork
 	if f == nil {
-		n.keys = slices.DeleteFunc(n.keys, func(member key) bool { return member == k })
+		if at, found := slices.BinarySearchFunc(n.keys, k, key.compare); found && at == 0 { // A history is erased from its start.
+			n.keys = n.keys[1:]
+		} else if found {
+			n.keys = slices.Delete(n.keys, at, at+1)
+		}
 		if n.block != nil {
 			n.block.removed(k)
 		}

@@ -215,7 +215,11 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 		return schema.Errorf(schema.CodeConflict, "no version would be left on this device, and nobody could then see or erase the document's comments").
 			WithHint("erase the whole document by naming no version, or write a new version first")
 	default:
-		history = slices.DeleteFunc(history, func(r replicate.Revision) bool { return !slices.Contains(only, r.ID) })
+		named := make(map[item.ID]bool, len(only))
+		for _, id := range only {
+			named[id] = true
+		}
+		history = slices.DeleteFunc(history, func(r replicate.Revision) bool { return !named[r.ID] })
 	}
 	j.noteCopies(at, history)
 	if !whole {
@@ -267,9 +271,13 @@ func (j *job) destroy(at locate.Document) error {
 
 // eraseConflictCopies erases those that show one of some versions, and tells of the others that were made of them.
 func (j *job) eraseConflictCopies(at locate.Document, versions []replicate.Revision) error {
+	doomed := make(map[item.ID]bool, len(versions))
+	for _, r := range versions {
+		doomed[r.ID] = true
+	}
 	for _, r := range versions {
 		made, err := (resolve.Settler{Vault: j.Vault}).ConflictCopy(at.Scope, r.ID)
-		if slices.ContainsFunc(versions, func(doomed replicate.Revision) bool { return doomed.ID == made.Shows.Version }) {
+		if doomed[made.Shows.Version] {
 			if err := j.eraseConflictCopy(locate.Document{Scope: at.Scope, Resource: made.Resource}); err != nil {
 				return err
 			}
