@@ -42,6 +42,24 @@ A lone host can feed only ten relays, so each has twelve readers, while others a
 | They stay, and have the day's changes to the tree and against second copies | 12.9 | 20.1 | 24.7 | 12.8 | |
 | **Those, and they go back after 10 to 13 s** | **12.8** | **18.8** | **16.5** | **12.9** | **40.8** |
 
+With all of the day's changes, seed 8 took 21.0 s on the lone host's side and 19.9 s on the other, and passed all 19 checks.
+
+## Many spaces, and second copies
+
+Twelve spaces of 18 to 135 readers shared twelve uplinks of 40 Mbit/s in the simulation, and half of all peers were cut off for 35 s. That is one run of each of two seeds, with the day's changes against second copies too.
+The time until 99% were current went from 33.7 to 26.3 s, and from 37.7 to 34.1. Nearly every uplink is now full until shortly before the end, so what is left to gain is what is sent twice:
+
+| MB after the heal | Seed 1 | Seed 2 |
+|---|---|---|
+| First copies of the backlog, from community peers | 526 | 541 |
+| Second copies, to devices | 24.1 | 21.4 |
+| To hosts | 3.5 | 3.7 |
+| To relays | 0.9 | 0.9 |
+
+A copy counts here once it is begun, so these are upper bounds. Between hosts they are a seventh of the backlog, but under 1% of all that the heal sends, so we left them.
+In the traces, a host sends the first items of a page right behind the `Coming` that names them, and the `Skip` is a round trip late. Others had been fetched as the parents of a new write.
+A device gets a second copy mostly because it gives up a source after 10 s, or changes relays, while an item is half sent.
+
 ## What failed
 
 - **Moving every late request.** An item of 214 KB takes over a second on a full uplink. Each host in turn began it and was told to skip it, for 10 s.

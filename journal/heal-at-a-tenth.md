@@ -57,7 +57,7 @@ A fix must tell one missed write from a backlog that new writes build on. Half i
 
 A host leaves a reader's blobs to its relay. If that answers tests and drops the blobs, and the space has one host, the reader asks again for ever. We saw five minutes of it in the simulation.
 The first fix had a reader give up any relay that brought nothing for 10 to 25 s. That is common under overload, and may have caused the collapse above.
-The second does so only if there is no other host to ask. It is `experiments/unfinished/barren-relay.patch`, and lacks the fault schedules.
+The second does so only if there is no other host to ask. It is `experiments/heal/barren-relay.patch`. [Another fix](bugs/relay-that-never-sends.md) went in.
 
 ## What was not traced
 

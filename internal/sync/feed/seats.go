@@ -15,7 +15,11 @@ const (
 )
 
 // Fetch is a reader's run of requests for blobs, as its host sees it. The zero value has had none.
-type Fetch struct{ since, last time.Time }
+type Fetch struct {
+	// RoundTrip is the reader's. It waits two more of those before it repeats a request.
+	RoundTrip   time.Duration
+	since, last time.Time
+}
 
 // Note follows a request.
 func (f *Fetch) Note(now time.Time) {
@@ -26,7 +30,7 @@ func (f *Fetch) Note(now time.Time) {
 }
 
 // Going reports whether the reader is still asking.
-func (f *Fetch) Going(now time.Time) bool { return now.Sub(f.last) < askedAll }
+func (f *Fetch) Going(now time.Time) bool { return now.Sub(f.last) < askedAll+2*f.RoundTrip }
 
 // Long reports whether it has been for so long that another uplink should help.
 func (f *Fetch) Long(now time.Time) bool { return f.Going(now) && now.Sub(f.since) >= longBacklog }
