@@ -42,7 +42,16 @@ A lone host can feed only ten relays, so each has twelve readers, while others a
 | They stay, and have the day's changes to the tree and against second copies | 12.9 | 20.1 | 24.7 | 12.8 | |
 | **Those, and they go back after 10 to 13 s** | **12.8** | **18.8** | **16.5** | **12.9** | **40.8** |
 
-With all of the day's changes, seed 8 took 21.0 s on the lone host's side and 19.9 s on the other, and passed all 19 checks.
+With all of the day's changes, seed 8 took 21.0 s on the lone host's side and 19.9 s on the other, and passed all 19 checks. Seed 5 took 30.5 s. Before, 93 of its 360 devices were still behind when the run ended, 47 s after the heal.
+
+The simulation's seeds 5 and 6 were first run at the end, also with all of the day's changes. In the second row nobody is cut off, and three readers in ten come back after 50 s.
+
+| Seconds until 99% are current | Seed 5, before | After | Seed 6, before | After |
+|---|---|---|---|---|
+| A lopsided heal | 48.8 | 17.0 | 42.8 | 26.3 |
+| A crowd returns | 28.0 | 12.9 | 16.0 | 12.7 |
+
+New writes on the lone host's side still took 11 to 13 s at p99 in those heals, against 10 to 27. That was not traced.
 
 ## Many spaces, and second copies
 
@@ -68,4 +77,4 @@ A device gets a second copy mostly because it gives up a source after 10 s, or c
 
 ## What is left
 
-On seed 5 of the whole peers, new writes take about half of the relays in use, and a quarter of the pool stays idle. The tree is planned for live writes, and calls no relay for a backlog.
+On seed 5 of the whole peers, the relays in use were full while a third of the pool stayed idle. The tree is planned for live writes, and calls no relay for a backlog.
