@@ -59,7 +59,7 @@ type Flow struct{ finish [classCount - Late]float64 }
 type Request struct {
 	Class Class
 	Flow  *Flow
-	// Serial orders small writes. The lower was queued earlier. All else has zero, and takes turns.
+	// Serial orders small writes. The lower was queued earlier.
 	Serial uint64
 	Bytes  int
 	// Waited is how long a small write has been queued.
@@ -85,7 +85,7 @@ type Queue struct {
 // Before reports whether a should go before b. Of equals, the caller takes the one that has waited longer.
 func (q *Queue) Before(a, b Request) bool {
 	inOrder := cmp.Compare(a.Class, b.Class)
-	if inOrder == 0 && (a.Class.first() || a.Serial != 0 && b.Serial != 0) {
+	if inOrder == 0 && a.Class.first() {
 		inOrder = cmp.Compare(a.Serial, b.Serial)
 	}
 	switch {
