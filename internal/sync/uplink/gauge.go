@@ -33,6 +33,8 @@ type gauge struct {
 	// borne is set once samples have agreed on any capacity. pressedAt is when the writes last came near it.
 	borne     bool
 	pressedAt time.Time
+	// sure is the most that has been seen to leave before it was full, beyond what a provider's limit may let through.
+	sure float64
 	// ceiling is the most that lost packets allow, or zero.
 	ceiling float64
 }
@@ -76,6 +78,7 @@ func (g *gauge) doubtful(now time.Time) bool {
 // prove takes so many bytes that have left in so long, from start on. A provider's limit may let a short burst through faster.
 func (g *gauge) prove(now, start time.Time, bytes int, took time.Duration) {
 	rate := float64(bytes) / (took + spareQueue).Seconds()
+	sure := float64(bytes) / (took + providerBurst).Seconds()
 	was := g.estimate
 	if start.Before(g.restartedAt) && g.raisedFrom > 0 {
 		was = g.raisedFrom
@@ -84,16 +87,21 @@ func (g *gauge) prove(now, start time.Time, bytes int, took time.Duration) {
 	case took+spareQueue <= 0: // The clock has gone back, so this is no rate.
 	case !g.full:
 		if bytes >= firstWindow { // Fewer would say how little was offered.
-			g.estimate = max(g.estimate, rate)
+			g.estimate, g.sure = max(g.estimate, rate), max(g.sure, sure)
 		}
 	case g.capped(): // The bytes on other paths may have been dropped.
 	case g.doubtful(now) && float64(bytes) > mostGain*was*(took+providerBurst).Seconds(): // It was no guide at all.
 		*g = gauge{estimate: rate, restartedAt: now, jitter: g.jitter, disorder: g.disorder}
 	case float64(bytes) > probeGain*g.estimate*(took+providerBurst).Seconds(),
-		start.Before(g.restartedAt) && rate > g.estimate: // It is more of the evidence for the last restart.
-		g.restart(now, rate)
+		start.Before(g.restartedAt) && min(rate, farBelow*sure) > g.estimate: // It is more of the evidence for the last restart.
+		g.restart(now, min(rate, farBelow*sure))
 		g.raisedFrom = was
 	}
+}
+
+// sober bounds a first capacity. A short burst may have left at several times the real one.
+func (g *gauge) sober(capacity float64) float64 {
+	return min(capacity, cmp.Or(farBelow*g.sure, capacity))
 }
 
 // begin takes the first capacity, and leaves time for the queue that showed it to clear.
@@ -159,10 +167,10 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 		// It has erred low before, perhaps from a delay on all paths. That lowers a proof, but not the spacing of orderly echoes.
 		g.begin(now, max(rate, g.estimate))
 	case !g.full && overrun:
-		g.begin(now, max(min(rate, agreement*g.estimate), r.proved, g.least()))
+		g.begin(now, g.sober(max(min(rate, agreement*g.estimate), r.proved, g.least())))
 	case !g.full && g.estimate > 0 && r.shared && r.warm && r.queue >= foreign+shortestReading:
 		// TCP mixes the writes of an unpaced burst, which then end together and show no rate.
-		g.begin(now, g.estimate)
+		g.begin(now, g.sober(g.estimate))
 	case !g.full:
 	case g.disorder >= overrunGrowth && rate < g.estimate: // The queues are the receivers' own, and a lower pace would not shorten them.
 	case (overrun || queued && r.probe) && !passed:

@@ -142,3 +142,16 @@ func TestOnlyALowCapacityThatNothingBoreOutIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortBurstThatIsLetThroughIsNoFirstCapacity(t *testing.T) {
+	for seed := range uint64(20) {
+		b, small, large := droppingBench(seed, 100*time.Millisecond, 0)
+		b.allowance = 25 * time.Millisecond
+		for i := 0; i < 500 && !b.gauge.full; i++ {
+			b.host(small, large, time.Millisecond)
+		}
+		if first := b.Load(b.now).Capacity / b.rate; first > 1.5 {
+			t.Errorf("seed %d: it is %.2f times the uplink", seed, first)
+		}
+	}
+}
