@@ -318,6 +318,8 @@ type ownRun struct {
 	end *draft
 	// replacements are the runs of other documents, whose saves and unsent versions come last in this one's.
 	replacements []replacement
+	// unvouched has the words that each unsent save adds, if the story has been redacted meanwhile.
+	unvouched map[item.ID][]string
 }
 
 func (r *ownRun) last() *draft { return r.saves[len(r.saves)-1] }

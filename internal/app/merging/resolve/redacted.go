@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -89,7 +90,7 @@ func (j *joiner) redactedSince(fork []item.ID, base, onto *draft) (_ phrases.Lis
 
 // blankRedacted takes those words out of a run's unsent saves, wherever their texts or titles have them. It reports whether any had.
 func (j *joiner) blankRedacted(run *ownRun, fork []item.ID, onto *draft) (changed bool, _ error) {
-	gone, _, err := j.redactedSince(fork, run.base, onto)
+	gone, said, err := j.redactedSince(fork, run.base, onto)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}
@@ -106,7 +107,41 @@ func (j *joiner) blankRedacted(run *ownRun, fork []item.ID, onto *draft) (change
 			save.Path = onto.Path
 		}
 	}
-	return changed, nil
+	if said && !onto.Deleted && j.resource != vault.GuestCopyOf(j.scope) { // A guest's copy has nobody to ask.
+		err = unlessUnmergeable(j.findUnvouched(run))
+	}
+	return changed, err
+}
+
+// findUnvouched notes what a run's unsent saves add. Nothing can show that a word is no nickname of someone whose name was redacted, so the writers are asked.
+func (j *joiner) findUnvouched(run *ownRun) error {
+	before, err := j.text(run.base)
+	run.unvouched = map[item.ID][]string{}
+	for _, save := range run.kept() {
+		text, unread := j.text(save)
+		if err := cmp.Or(err, unread); err != nil || !merge.IsProse(save.Path) || !merge.Mergeable(text) {
+			return err
+		} else if save.Version == run.sent {
+			before = text
+		} else {
+			run.unvouched[save.Version] = merge.AddedWords(string(before), string(text))
+		}
+	}
+	return nil
+}
+
+// askAbout has a draft ask about some words, which no version shows its readers to have.
+func (j *joiner) askAbout(d *draft, words []string) error {
+	if len(words) == 0 || d.Deleted {
+		return nil
+	}
+	text, err := j.text(d)
+	if err != nil {
+		return unlessUnmergeable(err)
+	}
+	d.asked.words, d.asked.unshown = slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.asked.words, words)))), true
+	d.setText(text)
+	return nil
 }
 
 // blankLeftBehind is for saves that stay at the place which their document has left. It writes them again without the words that were redacted.

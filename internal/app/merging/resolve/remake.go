@@ -39,7 +39,9 @@ type remade struct {
 func (m *remaking) remake(save *draft) (r remade, err error) {
 	if m.onto.Deleted {
 		return remade{joined: m.onto, loser: save, own: save}, nil
-	} else if r.joined, r.loser, err = m.withEdit(m.onto, m.run.base, save); err != nil || r.loser != save {
+	} else if r.joined, r.loser, err = m.withEdit(m.onto, m.run.base, save); err != nil {
+		return r, err
+	} else if err = m.askAbout(r.joined, m.run.unvouched[save.Version]); err != nil || r.loser != save {
 		r.own, r.listable = r.joined, true
 		return r, err
 	}
