@@ -2,7 +2,9 @@ package resolve
 
 import (
 	"context"
+	"path"
 	"slices"
+	"strings"
 
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
@@ -13,6 +15,7 @@ import (
 
 // A passage that is pasted offline misses what colleagues take out of it meanwhile, and no merge brings the two documents together.
 // So a device that returns compares what it wrote with the stories that changed while it was away. A document that has such words asks about them.
+// A file that is not prose is compared only if it is a new document, as a duplicate is, and only with files of its type.
 
 // missedEdit is what others did to a story while this device was away.
 type missedEdit struct {
@@ -28,14 +31,17 @@ func (s Settler) askAboutPasted(ctx context.Context, away replicate.Absence) err
 	if !s.mayWrite(s.Device, in) {
 		return nil
 	}
-	var missed []missedEdit
-	compared, asked := false, false
+	byType, asked := map[string][]missedEdit{}, false
 	for resource, saves := range away.Written {
 		j := s.joiner(ctx, in, resource)
-		last, err := j.lastProseOf(saves)
-		if last != nil && !compared {
-			missed, err = s.missedEdits(ctx, in, away.News)
-			compared = true
+		last, err := j.lastComparedOf(saves)
+		var missed []missedEdit
+		if last != nil {
+			var compared bool
+			if missed, compared = byType[typeOf(last.Path)]; !compared {
+				missed, err = s.missedEdits(ctx, in, away.News, typeOf(last.Path))
+				byType[typeOf(last.Path)] = missed
+			}
 		}
 		if last != nil && err == nil && len(missed) > 0 {
 			var asks bool
@@ -52,11 +58,20 @@ func (s Settler) askAboutPasted(ctx context.Context, away replicate.Absence) err
 	return nil
 }
 
-// lastProseOf returns the last of this device's saves of a document, or nil if that is not prose which it may have pasted into.
+// typeOf is a file's extension, or "prose".
+func typeOf(name string) string {
+	if merge.IsProse(name) {
+		return "prose"
+	}
+	return strings.ToLower(path.Ext(name))
+}
+
+// lastComparedOf returns the last of this device's saves of a document, or nil if that is none to compare.
 // One that waits for review, since all that it was made from is erased, gets no question: that would repeat its text under a key which newcomers may have.
-func (j *joiner) lastProseOf(saves []item.ID) (*draft, error) {
+func (j *joiner) lastComparedOf(saves []item.ID) (*draft, error) {
+	first, _ := j.history.Find(saves[0])
 	now, err := j.load(item.ID{})
-	if err != nil || now.Deleted || !merge.IsProse(now.Path) || j.resource == vault.GuestCopyOf(j.scope) || j.outlivesItsPast(now) {
+	if err != nil || now.Deleted || !merge.IsProse(now.Path) && (len(first.Parents) > 0 || first.AfterGap) || j.resource == vault.GuestCopyOf(j.scope) || j.outlivesItsPast(now) {
 		return nil, err
 	} else if now.Author == j.Device && j.history.Includes([]item.ID{now.Version}, saves) {
 		saves = []item.ID{now.Version}
@@ -79,10 +94,10 @@ func (j *joiner) outlivesItsPast(now *draft) bool {
 	})
 }
 
-// missedEdits returns those that took words out, or may have.
-func (s Settler) missedEdits(ctx context.Context, in vault.Scope, news map[item.ResourceID][]item.ID) (missed []missedEdit, _ error) {
+// missedEdits returns those of one type of file that took words out, or may have.
+func (s Settler) missedEdits(ctx context.Context, in vault.Scope, news map[item.ResourceID][]item.ID, fileType string) (missed []missedEdit, _ error) {
 	for story, versions := range news {
-		edit, err := s.joiner(ctx, in, story).missedEdit(versions)
+		edit, err := s.joiner(ctx, in, story).missedEdit(versions, fileType)
 		if err != nil && !isLost(err) {
 			return nil, err
 		} else if err == nil && (!edit.IsEmpty() || edit.left != "") {
@@ -92,14 +107,17 @@ func (s Settler) missedEdits(ctx context.Context, in vault.Scope, news map[item.
 	return missed, nil
 }
 
-func (j *joiner) missedEdit(news []item.ID) (edit missedEdit, _ error) {
+func (j *joiner) missedEdit(news []item.ID, fileType string) (edit missedEdit, _ error) {
 	first, _ := j.history.Find(news[0])
 	erased := j.Node.Eraser.CountFor(j.scope.Space, j.scope.ID, j.resource) > 0 && slices.ContainsFunc(news, func(id item.ID) bool {
 		r, _ := j.history.Find(id)
 		return r.AfterGap || len(r.Parents) == 0
 	})
 	now, err := j.load(item.ID{})
-	if err != nil || len(first.Parents) == 0 && !erased || now.Deleted || now.Partial || !merge.IsProse(now.Path) {
+	if err == nil && now.Deleted { // What was cut before its deletion or its move counts all the same.
+		now, err = j.lastText(now.Version)
+	}
+	if err != nil || len(first.Parents) == 0 && !erased || now.Deleted || now.Partial || typeOf(now.Path) != fileType {
 		return edit, err
 	}
 	after, known, err := j.wording(now)
