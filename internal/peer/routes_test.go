@@ -142,10 +142,8 @@ func routesToANewReader(t *testing.T, kind fileKind, routes []string, event func
 		event(x)
 	}
 	time.Sleep(time.Minute)
-	unrelated := kind.make(t, "Yilmaz", "Zeller", "")
-	if kind.ext == ".md" {
-		unrelated = "Parents have asked Yilmaz for a playground.\n"
-	}
+	const school = "Parents have asked Yilmaz for a playground.\n"
+	unrelated := map[string]string{".md": school, ".csv": "who,what\nYilmaz,playground\nZeller,school\n", ".docx": asWord(t, school)}[kind.ext]
 	whileOffline(c.ben, func() {
 		c.ben.Write("news:unrelated"+kind.ext, unrelated, client.Local)
 		for i, route := range routes {

@@ -10,4 +10,4 @@
 
 **Not covered.** Rows that are pasted into an existing table. Tables repeat names and figures, so that would ask about ordinary work.
 
-**Cost.** If colleagues have changed a file of some type meanwhile, a returning device reads that file. If they took words out of it, it also reads each new file of that type that it wrote.
+**Cost.** After an erasure, a new file that has another name between the very words that stand around the blank is asked about too, as prose is. If colleagues have changed a file of some type meanwhile, a returning device reads that file. If they took words out of it, it also reads each new file of that type that it wrote.
