@@ -10,6 +10,17 @@ func (p Present) After(held Held, b Ballot) bool {
 	return !held.Date.IsZero() && slices.ContainsFunc(b.Votes, func(v Vote) bool { return p.follows(held, v) })
 }
 
+// Split reports whether some hosts had a cut before an item was held, and too few to confirm it. The others may be witnesses that the item came first.
+func (p Present) Split(held Held, b Ballot) bool {
+	if held.Date.IsZero() {
+		return false
+	}
+	rest := slices.DeleteFunc(slices.Clone(b.Hosts), func(host Host) bool {
+		return slices.ContainsFunc(b.Votes, func(v Vote) bool { return v.Host == host && (p.follows(held, v) || p.order(held, v) == voteFirst) })
+	})
+	return len(rest) < len(b.Hosts) && b.blockedBy(rest)
+}
+
 // AfterForGood is After by the date and the votes alone, so that no later restart or comparison can change it.
 func AfterForGood(date Date, b Ballot) bool {
 	return slices.ContainsFunc(b.Votes, func(v Vote) bool { return beyondAllDrift(date, v) })

@@ -14,6 +14,8 @@ type Held struct {
 	Claimed time.Time
 	// Borrowed is set if no reading in the date is of that peer's own clock.
 	Borrowed bool
+	// Others are the dates at which other trusted hosts had the item.
+	Others []Date
 }
 
 // Vote says when a host first had a cut, by that host's clock.
@@ -61,6 +63,21 @@ func (b Ballot) blockedBy(some []Host) bool {
 	return 2*in > size
 }
 
+// waitedFor reports whether the cut cannot have been confirmed without a witness among some dates. That takes no clock.
+func (b Ballot) waitedFor(dates []Date) bool {
+	var witnesses []Host
+	for _, d := range dates {
+		// If the hosts have changed, that must not have been possible without it either.
+		if d.Witness && !d.IsZero() && (b.Senior == 0 || b.Elected && d.Unpledged) {
+			if host := d.Readings[0].Host; slices.Contains(b.Hosts, host) && !slices.Contains(witnesses, host) {
+				witnesses = append(witnesses, host)
+			}
+		}
+	}
+	b.Senior = 0
+	return b.blockedBy(witnesses)
+}
+
 // Present is where a judge stands.
 type Present struct {
 	// Now is by its own clock.
@@ -72,20 +89,17 @@ type Present struct {
 }
 
 // Judge orders an item and a cut. The item is first if so many hosts voted later that the rest could not confirm the cut.
-// Where that rests on clocks, one earlier vote outweighs the others.
+// Where that rests on clocks, one earlier vote outweighs the others. Enough witnesses outweigh any vote.
 func (p Present) Judge(held Held, b Ballot) Verdict {
 	if held.Date.IsZero() {
 		return NotBefore
 	}
 	var later []Host
 	if signer := held.Date.Readings[0].Host; held.Date.Witness && slices.Contains(b.Hosts, signer) {
-		alone := b
-		if b.Elected && held.Date.Unpledged { // The hosts cannot have changed without it either.
-			alone.Senior = 0
-		}
-		if later = []Host{signer}; alone.Senior == 0 && alone.blockedBy(later) {
-			return Before
-		}
+		later = []Host{signer}
+	}
+	if b.waitedFor(append(slices.Clip(held.Others), held.Date)) {
+		return Before
 	}
 	verdict, witness, allOrdered := Before, slices.Clone(later), true
 	for _, v := range b.Votes {

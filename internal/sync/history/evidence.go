@@ -61,6 +61,8 @@ type DatedReceipt struct {
 	testimony *testimony
 	// askedAbout is set once the other writers have been asked for meetings that may bear that word out.
 	askedAbout bool
+	// forFellows is set on a host's own, once the other hosts need it as a witness's word.
+	forFellows bool
 	// ruleBy is set once a judge has put off its verdict for want of votes.
 	ruleBy time.Time
 	// Due is set once an author of its items is known to be revoked, and ShownOn are the channels that have had it since.
@@ -305,6 +307,11 @@ func (ev *Evidence) Tick() {
 			ev.judge(offsets)
 		}
 	}
+}
+
+// Shows reports whether this node shows a receipt to the judges. One that is a judge itself hears all but those that take several witnesses.
+func (ev *Evidence) Shows(r *DatedReceipt) bool {
+	return r.forFellows || r.Due && !ev.Space.SignsAsHost()
 }
 
 // Age returns how long ago a receipt's date was, if it has one.

@@ -18,6 +18,8 @@ type hearing struct {
 	deadlinesOf func(*Entry) []Deadline
 	ballots     map[authority.RecordID]clocks.Ballot
 	chains      map[revocationInScope]clocks.Chains
+	// witnessed has, for each item, the receipts by hosts that are witnesses.
+	witnessed map[item.ID][]*DatedReceipt
 	// doubted are the words of witnesses that no chain bears out.
 	doubted []*DatedReceipt
 	// proven are the scopes in which something has turned out to be older than a revocation.
@@ -36,6 +38,8 @@ type outcome struct {
 	forGood bool
 	// early is set if a host has yet to be heard.
 	early bool
+	// split is set if only a minority of the hosts had a revocation first.
+	split bool
 }
 
 // judge vouches for the items that were in time, and signs a verdict on the rest. An open dispute is heard again under each lease, until this node stops.
@@ -43,6 +47,7 @@ func (ev *Evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	s, asked := ev.Space, ev.AskedAt
 	ev.AskedAt = time.Time{}
 	h := hearing{space: s, present: clocks.Present{Now: s.n.process.Clock(), Offsets: offsets, Parted: s.auth.Parted()}, deadlinesOf: Deadlines()}
+	h.noteWitnesses()
 	var dated, undated []outcome
 	for _, r := range ev.List {
 		for _, e := range ev.undecided(r) {
@@ -57,6 +62,7 @@ func (ev *Evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	for _, sc := range h.proven {
 		sc.RecountAndTell(sc.InTime())
 	}
+	h.callWitnesses(dated)
 	if h.adjourns(dated) {
 		ev.AskedAt = asked
 		return
@@ -68,14 +74,53 @@ func (ev *Evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	}
 }
 
+// isWitness reports whether a receipt is a present host's word that it had not voted for any cut which it did not know of.
+func (h *hearing) isWitness(r *DatedReceipt) bool {
+	return r.Date.Witness && h.space.auth.Graph().IsHost(r.Signer)
+}
+
+func (h *hearing) noteWitnesses() {
+	for _, r := range h.space.Evidence.List {
+		if r.Due && h.isWitness(r) && !r.Date.IsZero() && r.Date.Readings[0].Host == clocks.HostOf(r.Signer) && !h.space.auth.Doubts(r.Signer) {
+			for _, id := range r.IDs {
+				collect.Put(&h.witnessed, id, append(h.witnessed[id], r))
+			}
+		}
+	}
+}
+
+// witnessesOf returns the dates of an item's witnesses that count against a revocation.
+func (h *hearing) witnessesOf(e *Entry, revocation authority.RecordID) (dates []clocks.Date) {
+	for _, r := range h.witnessed[e.ID] {
+		if e.Scope.believes(r.Signer, revocation) {
+			dates = append(dates, r.Date)
+		}
+	}
+	return dates
+}
+
+// callWitnesses shows the other hosts this one's own dates that a minority's votes came before. They do the same, so each can count the witnesses.
+func (h *hearing) callWitnesses(outcomes []outcome) {
+	s, some := h.space, false
+	for _, o := range outcomes {
+		if o.split && o.receipt.Signer == s.n.self && h.isWitness(o.receipt) {
+			o.receipt.forFellows, some = true, true
+		}
+	}
+	if some {
+		s.effects.ShowEvidence(&s.Evidence)
+	}
+}
+
 // votesWithin leaves most of the time that other peers wait for a verdict.
 const votesWithin = verdictWithin / 4
 
 // adjourns reports whether to wait for votes that are on their way. One may show an item to be late, which would not end a dispute.
+// Where the hosts are split, it waits for their witnesses.
 func (h *hearing) adjourns(outcomes []outcome) (waits bool) {
 	n := h.space.n
 	for _, o := range outcomes {
-		if o.late || !o.early {
+		if !o.split && (o.late || !o.early) || o.split && o.entry.Scope.InTime()(o.entry) {
 			continue
 		} else if o.receipt.ruleBy.IsZero() {
 			o.receipt.ruleBy = n.process.Now().Add(votesWithin)
@@ -109,7 +154,7 @@ func (h *hearing) votedAlone(b clocks.Ballot) bool {
 
 func (h *hearing) weigh(r *DatedReceipt, e *Entry) outcome {
 	s, out, held := h.space, outcome{receipt: r, entry: e}, clocks.Held{Date: r.Date}
-	held.Date.Witness = r.Date.Witness && s.auth.Graph().IsHost(r.Signer)
+	held.Date.Witness = h.isWitness(r)
 	held.Borrowed = !r.Date.IsZero() && r.Date.Readings[0].Host != clocks.HostOf(r.Signer)
 	if !r.claimed.IsZero() {
 		held.Claimed = h.present.Now.Add(r.claimed.Sub(s.n.process.Now()))
@@ -126,6 +171,7 @@ func (h *hearing) weigh(r *DatedReceipt, e *Entry) outcome {
 		case !e.Scope.believes(r.Signer, d.Revocation) && !s.auth.BelievesReplaced(r, d):
 			order = clocks.NotBefore
 		case r.Date.Before != d.Revocation || s.auth.Graph().Record(d.Revocation).Signer() != r.Signer:
+			held.Others = h.witnessesOf(e, d.Revocation)
 			order = h.present.Judge(held, h.ballots[d.Revocation])
 		}
 		if s.auth.Doubts(r.Signer) { // Its appointment may yet be confirmed.
@@ -137,6 +183,7 @@ func (h *hearing) weigh(r *DatedReceipt, e *Entry) outcome {
 		} else {
 			out.late, out.open = out.late || h.present.After(held, h.ballots[d.Revocation]), out.open || order == clocks.Open
 			out.forGood = out.forGood || clocks.AfterForGood(held.Date, h.ballots[d.Revocation])
+			out.split = out.split || h.present.Split(held, h.ballots[d.Revocation])
 			out.early = out.early || h.awaitsVote(h.ballots[d.Revocation])
 		}
 	}

@@ -57,7 +57,7 @@ func showEvidence(ev *history.Evidence) {
 	for _, c := range s.channels {
 		judges := c.host || s.Hostless() && s.graph.IsOwner(c.link.peer)
 		for _, r := range ev.List {
-			if !r.Due || slices.Contains(r.ShownOn, history.Connection(c)) || !judges && !slices.Contains(ev.Removers(r), c.link.peer) || r.Spare && len(ev.Unsettled(r)) == 0 {
+			if !ev.Shows(r) || slices.Contains(r.ShownOn, history.Connection(c)) || !judges && !slices.Contains(ev.Removers(r), c.link.peer) || r.Spare && len(ev.Unsettled(r)) == 0 {
 				continue
 			} else if c.progress().crowded() {
 				ev.AskedAt = s.wakeIn(pace.RetryEvery)
