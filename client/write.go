@@ -35,7 +35,7 @@ func (c *Client) write(ctx context.Context, r request, opts WriteOptions) (Writt
 	if err != nil {
 		return w, err
 	}
-	return w, cmp.Or(w.Takedown.Check(opts.Wait), opts.Explain(w.State, w.Trouble))
+	return w, cmp.Or(w.Takedown.Check(opts.Wait), opts.Explain(w.State, w.Trouble), w.Err())
 }
 
 // Put writes content as a new version of doc, creating the document if need
@@ -160,6 +160,8 @@ type (
 	Written = schema.Written
 	// Progress is [schema.Progress].
 	Progress = schema.Progress
+	// Outstanding is [schema.Outstanding].
+	Outstanding = schema.Outstanding
 	// Piece is [schema.Piece].
 	Piece = schema.Piece
 	// CommitHeader is [schema.CommitHeader].

@@ -15,8 +15,6 @@ The IDs are those of the list that models made of 0.7.0 with the first of 0.8.0'
 
 ## Leads for the open ones
 
-- **A10.** `experiments/unfinished/leavers-share.patch` has `ConfirmEnds` report that a guest still has the story. Its test fails, since `waiting` in `ui/api/write.go` drops every timeout, so no such report reaches a user.
-- **W4.** `TestOneEarlierVoteOutweighsTheOthers` pins the rule, as a guard against a clock that was reset. Hosts could show each other the dates at which they witnessed a write, and two witnesses could count as a majority.
 - **C3.** Not yet put back: the tests of redactions in rival copies, the record of causes in `NothingIsLostAndNothingReturns`, the parked peer's own events in `load/check/parked.go`, a time limit on the excuses of `sim/preview_test.go`, and a `seeNo` that watches for some time.
 
 ## What the fixes broke

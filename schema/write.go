@@ -78,6 +78,24 @@ type Written struct {
 	ConflictCopy string `json:"conflict_copy,omitempty"`
 	// Trouble is what kept the write from its state, if more than time did.
 	Trouble string `json:"trouble,omitempty"`
+	Outstanding
+}
+
+// Outstanding is part of the answer to a write that was waited for.
+type Outstanding struct {
+	// Unfinished says what was left when the wait ended, such as a share that has yet to end. Its code is [CodeTimeout].
+	Unfinished *Error `json:"unfinished,omitempty"`
+}
+
+// Leave sets that.
+func (o *Outstanding) Leave(unfinished *Error) { o.Unfinished = unfinished }
+
+// Err returns that, or nil.
+func (o Outstanding) Err() error {
+	if o.Unfinished == nil {
+		return nil
+	}
+	return o.Unfinished
 }
 
 // Progress is the state of one version.

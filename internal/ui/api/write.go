@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net/http"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // waiting is a route that waits for a state. When the wait runs out, it
-// answers 202 with the state that was reached.
+// answers 202 with the state that was reached, and what is left to do.
 func waiting[Out any](method, path, summary string, params []param, in body, op func(*call, client.WriteOptions) (Out, error)) route {
 	return route{
 		method: method, path: path, summary: summary, params: params, in: in, out: jsonBody[Out](), waits: true,
@@ -19,6 +20,10 @@ func waiting[Out any](method, path, summary string, params []param, in body, op 
 			}
 			out, err := op(c, opts)
 			if client.CodeOf(err) == client.CodeTimeout {
+				if result, is := any(&out).(interface{ Leave(*client.Error) }); is {
+					unfinished, _ := errors.AsType[*client.Error](err) // It has a code.
+					result.Leave(unfinished)
+				}
 				c.send(http.StatusAccepted, out)
 				return nil
 			}

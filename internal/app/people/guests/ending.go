@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"harborline/internal/app/local/apitypes"
 	"harborline/internal/app/lookup/locate"
@@ -20,6 +21,9 @@ import (
 
 // endTopic, with a group's ID, holds the revocations of its grants.
 const endTopic = "share-end/"
+
+// adminWait is how long a writer who cannot end a share waits for an admin's device to do so.
+const adminWait = 5 * time.Second
 
 // readyEnds returns, by grant, the revocations that are waiting, and whose signers could still make them.
 func (s *Service) readyEnds(l link) map[authority.RecordID]*authority.Record {
@@ -144,6 +148,11 @@ func (s *Service) ConfirmEnds(ctx context.Context, at vault.Doc, opts schema.Wri
 		}
 		if err != nil {
 			return schema.Errorf(schema.CodeTimeout, "it is gone here, but a guest still has it: %s", apitypes.Error(err).Message).WithHint("keep the peer running, and the share will end")
+		}
+		over := func() bool { return len(s.grantsOf(l)) == 0 }
+		if s.Life.Poll(ctx, min(cmp.Or(opts.Timeout, adminWait), adminWait), over); !over() { // Whoever left a revocation is no admin now, or nobody did.
+			return schema.Errorf(schema.CodeTimeout, "it is gone here, but a guest still has it: ending that share takes an admin").
+				WithHint("the next admin's device to come online ends it")
 		}
 		_ = s.Node.Graph(l.team.Space, func(g *authority.Graph) { // it has just given the link
 			for _, grant := range g.Grants() {
