@@ -22,8 +22,8 @@ import (
 // endTopic, with a group's ID, holds the revocations of its grants.
 const endTopic = "share-end/"
 
-// adminWait is how long a writer who cannot end a share waits for an admin's device to do so.
-const adminWait = 5 * time.Second
+// endWait is how long a deletion that could not end a share waits for a later try, or an admin's device, to do so.
+const endWait = 5 * time.Second
 
 // readyEnds returns, by grant, the revocations that are waiting, and whose signers could still make them.
 func (s *Service) readyEnds(l link) map[authority.RecordID]*authority.Record {
@@ -146,11 +146,12 @@ func (s *Service) ConfirmEnds(ctx context.Context, at vault.Doc, opts schema.Wri
 		} else {
 			err = s.endAsWriter(ctx, l)
 		}
-		if err != nil {
-			return schema.Errorf(schema.CodeTimeout, "it is gone here, but a guest still has it: %s", apitypes.Error(err).Message).WithHint("keep the peer running, and the share will end")
-		}
 		over := func() bool { return len(s.grantsOf(l)) == 0 }
-		if s.Life.Poll(ctx, min(cmp.Or(opts.Timeout, adminWait), adminWait), over); !over() { // Whoever left a revocation is no admin now, or nobody did.
+		switch s.Life.Poll(ctx, min(cmp.Or(opts.Timeout, endWait), endWait), over); {
+		case over():
+		case err != nil:
+			return schema.Errorf(schema.CodeTimeout, "it is gone here, but a guest still has it: %s", apitypes.Error(err).Message).WithHint("keep the peer running, and the share will end")
+		default: // Whoever left a revocation is no admin now, or nobody did.
 			return schema.Errorf(schema.CodeTimeout, "it is gone here, but a guest still has it: ending that share takes an admin").
 				WithHint("the next admin's device to come online ends it")
 		}
