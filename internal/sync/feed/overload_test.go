@@ -75,3 +75,17 @@ func TestReadersChangePlacesOnlyWithThoseOfAnIdleCarrier(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostTakesOverOnlyALongBacklogAndOnlyAFewAtOnce(t *testing.T) {
+	var short, long feed.Fetch
+	short.Note(noon)
+	for seconds := 5; seconds >= 0; seconds-- {
+		long.Note(noon.Add(-time.Duration(seconds) * time.Second))
+	}
+	takes := func(f *feed.Fetch, queued int) bool {
+		return feed.TakesOver(noon, f, make([]struct{}, queued), func(struct{}) bool { return true })
+	}
+	if takes(&short, 0) || !takes(&long, 3) || takes(&long, 4) {
+		t.Errorf("a short one: %v; a long one beside three: %v, and beside four: %v", takes(&short, 0), takes(&long, 3), takes(&long, 4))
+	}
+}

@@ -10,6 +10,8 @@ const (
 	askedAll = 2 * time.Second
 	// longBacklog is how long one must have been asking before a move could pay.
 	longBacklog = 3 * time.Second
+	// fewQueued is enough to fill an uplink, though each answer waits a round trip for the next request.
+	fewQueued = 4
 	// LookEvery is how often to call Share while it finds a reader that is fetching.
 	LookEvery = time.Second
 )
@@ -30,6 +32,21 @@ func (f *Fetch) Going(now time.Time) bool { return now.Sub(f.last) < askedAll }
 
 // Long reports whether it has been for so long that another uplink should help.
 func (f *Fetch) Long(now time.Time) bool { return f.Going(now) && now.Sub(f.since) >= longBacklog }
+
+// TakesOver reports whether a host whose uplink seems to have room should answer a request itself, and not by the reader's relay.
+// It may overrate that uplink, and its relays need it too. So it does only while it has something queued for few of the space's peers.
+func TakesOver[P any](now time.Time, f *Fetch, peers []P, queued func(P) bool) bool {
+	if !f.Long(now) {
+		return false
+	}
+	count := 0
+	for _, p := range peers {
+		if queued(p) {
+			count++
+		}
+	}
+	return count < fewQueued
+}
 
 // Share has readers change places, so that no carrier is idle while several readers have long been fetching from another.
 // The idle one takes up to half of them, and gives as many of its own. So each keeps its share of the new writes.

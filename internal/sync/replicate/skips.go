@@ -93,12 +93,14 @@ func (c *channel) onUnforward(m *protocol.Unforward) {
 
 // relayFor returns the relay that is to answer a reader's request, or nil. A host that has room takes over from one that has long been at it.
 func (c *channel) relayFor(ids []item.ID, priority protocol.Priority) *channel {
-	if priority == protocol.Sooner || !c.follower.had.Fetch().Long(c.link.n.now) || c.queue.uplinkFull() {
+	if priority == protocol.Sooner || c.queue.uplinkFull() || !shared.TakesOver(c.link.n.now, c.follower.had.Fetch(), c.space.channels, (*channel).laden) {
 		return c.feed.relay()
 	}
 	c.unforward(ids)
 	return nil
 }
+
+func (c *channel) laden() bool { return c.queue.laden || len(c.backlog.owed) > 0 }
 
 // fetching returns a reader's run of requests. One that trails, or that this host has yet to answer, need not repeat them.
 func (c *channel) fetching() *shared.Fetch {
