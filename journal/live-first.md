@@ -17,7 +17,7 @@ Writes count from the moment of the heal, for readers on both sides. Every reque
 | 4. A comparison's findings queued behind the reader's own backlog of blobs | A change of hosts took 5 to 10 s to find one write | Blobs that have yet to begin yield |
 | 5. A link has one half-sent item in each lane. It kept its low class while another space's write waited for that lane | Read in the code | It has the class of the most urgent that waits |
 | 6. A feed that is a second late waits for large writes, which had a low class | 12 s | They have the feed's class |
-| 7. A relay took a missed write for a push, which got no turn while it had live ones | 7 to 12 s | It goes first |
+| 7. A relay took a missed write for a push, which got no turn while it had live ones | 7 to 12 s | It goes first, or takes turns with a feed that is late too |
 | 8. A small write to a host's own reader pulled a large one of the same document into the first class | 21 of 34 Mbit/s for a second | On a full uplink the large one is listed, as for a relay's readers |
 
 Package `urgency` now says what is new, and gives every front its class. The earlier trace said that a fix for 7 "must tell one missed write from a backlog that new writes build on". The flag does that.
@@ -48,10 +48,14 @@ Seed 1 leaves one host more live writes than its uplink after the heal, which no
 | The last device has the heal's backlog, s: before; after | 23.7; 21.6 | 21.7; 23.2 | 25.6; 24.5 | 22.7; 23.6 |
 | The wave's: before; after | 7.9; 10.0 | 6.7; 7.5 | 17.4; 12.4 | 12.3; 22.5 |
 
+With one space of 170 readers, whose partition leaves half of them one host of five, the heal's p99 went from 13,122 to 3,977 ms, and its p90 from 1,242 to 2,253. That is one run each, and both had [the backlog by all hosts](all-hosts.md).
+
 ## What failed
 
 - **Never demoting** starves what new writes need. Hosts' missing parents waited 5 s behind small writes. So small writes that are 300 ms behind share the uplink with the rest, as one flow.
 - **Demoting a space for a second of its own queue** looked fair, and tripled the tail of every chance burst: 31 writes over 2 s on seeds 3 and 4, against 17. It now takes an uplink that is overcommitted too.
+- **Late writes in order of age** made a reader who opens a document wait over 3 s for its turns. They take turns, as before. The tables were measured with that order.
+- **A missed write that always passes the feed** kept slow readers from catching up with a burst within a minute. It now passes only a feed that is on time.
 - **Sending a missed write as live** would have needed no flag. But the gate lets a live write pass under looser rules, so we did not build it.
 - **Taking recent writes for new on a device that has just started** made the end of an import urgent, and kept it from its neighbours.
 
@@ -60,3 +64,9 @@ Seed 1 leaves one host more live writes than its uplink after the heal, which no
 - A heal's last 3 s of writes go ahead of its backlog. They were 9% of the bytes in its first 6 s, and raise the median there by up to a factor of two.
 - A burst in one space can delay another's small writes until it counts as a flood, or for 3 s.
 - Each peer remembers 3 s of item IDs, which is one map insert for each delivery.
+
+## What stands in the way of 2 s
+
+- **Hosts must meet, and then need a write's ancestors whole.** On the real machines, before these changes, a write of the heal's first second reached its last host after 2.4 s in the median and 9.4 at the 99th percentile. In the lopsided simulation all six writes over 1.2 s waited on a host for parents. The lone host sent the same ones to four others, which asked for them one at a time, each after 1.4 s of queue.
+- **A heal doubles every audience at once.** The trees were shaped for half, and some uplinks have more new writes than they can send for 5 to 10 s. Most writes over 2 s that are left wait in such a queue.
+- **A write that takes over 3 s to reach a peer is backlog again** for whoever has yet to find it there.
