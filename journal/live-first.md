@@ -50,6 +50,16 @@ Seed 1 leaves one host more live writes than its uplink after the heal, which no
 
 With one space of 170 readers, whose partition leaves half of them one host of five, the heal's p99 went from 13,122 to 3,977 ms, and its p90 from 1,242 to 2,253. That is one run each, and both had [the backlog by all hosts](all-hosts.md).
 
+Two seeds ran once more on the final code, which has that hour's other changes to the tree, the backlog and the feed too:
+
+| p99 in ms, and writes over 2 s | Wave | The heal's first 10 s | The next 10 s |
+|---|---|---|---|
+| Seed 4 | 452 (0) | **15,790 (27)** | 3,789 (1) |
+| Seed 5 | 591 (0) | 2,652 (1) | 530 (0) |
+
+**Seed 4's heal is worse than before any change.** One host carried 24 readers of the largest space beside three other spaces, and fell 3 s behind. That space was then demoted, and shared equally with the other spaces' urgent requests.
+Its readers fetched some writes that their feed also brought. After 5 s the feed turned to listings, and those writes became backlog. We did not find out whether a change caused that, or the new draw of who serves whom.
+
 ## What failed
 
 - **Never demoting** starves what new writes need. Hosts' missing parents waited 5 s behind small writes. So small writes that are 300 ms behind share the uplink with the rest, as one flow.
