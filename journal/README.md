@@ -93,6 +93,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Remove needless messages, and long holds of the lock](cpu.md) | Hosts make 72,756 socket writes in a small peak run, against 88,661, and `status` no longer holds the lock for 270 ms among 30,000 grants |
 | [Ask again only after two measured round trips](overload.md) | 920 failed writes at four times the peak rate, against 14,800 |
 | [A late feed passes the backlog, and a read opens only new heads](lateness.md) | The burst of a hot space delivers in 0.6 s at p99, against 1.5 s |
+| [Past the limit: newest first, once, and by any uplink with room](past-the-limit.md) | A reader that trails can open any write within seconds, and a backlog leaves in 22-25 s, against 31-33 |
 | [Without hosts, name each write to a few colleagues, and keep no tree](colleagues.md) | Just after every host dies, p99 is 1.3 s, against 4.5 to 7.6 s |
 
 ## Catching up
