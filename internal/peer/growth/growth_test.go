@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/sync/item"
 	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
@@ -42,13 +43,12 @@ func TestErasingGrowsInProportionToTheHistory(t *testing.T) {
 	if out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-race=false", "-covermode=count", "-coverpkg", counted, "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	// Four times the versions make a loop over all pairs run sixteen times as often, and over a thousand times for each version.
-	const small, large, usualForEach = 600, 2400, 300
-	for name := range erasures {
+	for name, how := range erasures {
+		small, large := how.versions/4, how.versions // A loop over all pairs then runs sixteen times as often.
 		before, after := statementCounts(t, binary, "TestErasing$/"+name, small), statementCounts(t, binary, "TestErasing$/"+name, large)
 		most := 0
 		for block, count := range after {
-			if most = max(most, count); count > usualForEach*large && count > 10*before[block] {
+			if most = max(most, count); count > how.mostForEach*large && count > 10*before[block] {
 				t.Errorf("%s: %s ran %d times for %d versions, and %d times for %d", name, block, before[block], small, count, large)
 			}
 		}
@@ -58,8 +58,16 @@ func TestErasingGrowsInProportionToTheHistory(t *testing.T) {
 	}
 }
 
-// erasures says for each way of erasing who does it, and whether the versions are named.
-var erasures = map[string]struct{ byWriter, named bool }{"admin": {}, "writer": {byWriter: true}, "versions": {named: true}}
+// erasures are the ways of erasing. A statement that runs at most mostForEach times for each version may grow as it likes.
+var erasures = map[string]struct {
+	byWriter, named       bool
+	versions, mostForEach int
+}{
+	"admin":    {versions: 2400, mostForEach: 300},
+	"writer":   {versions: 2400, mostForEach: 300, byWriter: true},
+	"versions": {versions: 2400, mostForEach: 300, named: true},
+	"orders":   {versions: 3 * item.MaxTargets, mostForEach: 30, byWriter: true}, // A host recalls these from its archive.
+}
 
 func TestErasing(t *testing.T) {
 	if *size == 0 {

@@ -78,6 +78,8 @@ type Order struct {
 	closed bool
 	// reach is what has yet to be recalled for it. Until that has been, it stays proposed.
 	reach reach
+	// unsurveyed are the targets that reach does not cover yet.
+	unsurveyed []item.Target
 	// enactedAt is the store's mark that it is in force.
 	enactedAt store.Ref
 	old       oldReports
@@ -369,18 +371,18 @@ func (o *Order) holdsUpItem() bool {
 // advance takes an order as far as it can go without writing an item.
 func (o *Order) advance() {
 	s := o.Entry.Scope.Space
-	if !o.gather() {
+	if !o.gather() || o.awaitsRecall() {
 		return
 	}
 	if o.Stage < Enacted && s.auth.Host() && !o.overreached && !o.byAdmin() {
-		o.overreached = o.Extent == item.Listed && o.harm() == overreach
+		o.judgeReach()
 	}
 	if o.Stage == Proposed && (o.Extent == item.Missing || len(o.Targets) > 0 && (o.reportedBy(byHostEver) || o.holdsUpItem()) && !o.inForce()) && o.mark(layout.TagLinking) {
 		o.take(Linking)
 		o.Doc.Announce(observe.SalvageWanted, nil)
 	}
 	if o.Stage < Enacted && o.Extent != item.Missing {
-		switch wanted := (o.Entry.Own() || o.hidesForOwners()) && !o.opposed() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver() && !o.abandoned(); {
+		switch wanted := (o.Entry.Own() || o.hidesForOwners()) && !o.opposed() && o.signerLive() && (o.byAdmin() || o.hidesWithHead() || o.harmless()) && !o.passedOver() && !o.abandoned(); {
 		case o.inForce():
 			if o.mark(layout.TagEnacted) {
 				o.take(Enacted)
@@ -634,6 +636,11 @@ func (sc *Scope) answer(kind item.Kind, date []byte, erasures []item.ID) error {
 
 // advanceErasures follows anything that may have brought an erasure into force.
 func (sc *Scope) advanceErasures() {
+	if open := sc.Erasures.Open; len(open) > 0 {
+		if last := open[len(open)-1]; last.Entry.Own() && last.Stage == Proposed && len(last.Rest) > 0 { // Its fellows can then go by it.
+			last.advance()
+		}
+	}
 	for i := 0; i < len(sc.Erasures.Open); i++ {
 		sc.Erasures.Open[i].advance()
 	}

@@ -87,6 +87,30 @@ func (o *Order) fellows() (all []*Order, complete bool) {
 	return append(all, head), len(all) == len(head.Rest)
 }
 
+// judgeReach finds out whether a writer's order overreaches. That reads all its fellows' targets, so their head does it for them.
+func (o *Order) judgeReach() {
+	if head := o.head(); head != o {
+		o.overreached = head.overreached
+	} else if o.Extent == item.Listed && o.harm() == overreach {
+		fellows, _ := o.fellows()
+		for _, fellow := range fellows {
+			fellow.overreached = true
+		}
+	}
+}
+
+// awaitsRecall reports whether the order is one of several, and its document is still being recalled. It would otherwise be judged again after every page.
+func (o *Order) awaitsRecall() bool {
+	return o.Stage == Proposed && (o.Led || len(o.Rest) > 0) && !o.Entry.Own() &&
+		slices.ContainsFunc(o.Entry.Scope.Erasures.Open, func(other *Order) bool { return other.Doc == o.Doc && other.reach != noReach })
+}
+
+// hidesWithHead reports whether the order's harm is left to its head, whose withdrawal has it looked at again.
+func (o *Order) hidesWithHead() bool {
+	head := o.head()
+	return head != o && o.Stage == Hidden && head.Stage >= Hidden
+}
+
 // arrived reports whether the order's fellows are here, with their salvage.
 func (o *Order) arrived() bool {
 	all, complete := o.fellows()

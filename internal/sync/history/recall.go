@@ -232,8 +232,9 @@ func (o *Order) survey() {
 		o.reach = allContent
 	case d.Past != nil && d.Past.Seen >= o.Entry.Ref || d.tombs != nil && d.tombs.Seen >= o.Entry.Ref:
 		o.reach = noReach
-	default:
-		o.reach = d.extentOf(TargetIDs(o.Targets)...)
+	default: // The oldest come first. Once they are recalled, the others need no search of the archive.
+		page := min(len(o.Targets), pace.HistoryPage)
+		o.reach, o.unsurveyed = d.extentOf(TargetIDs(o.Targets[:page])...), o.Targets[page:]
 	}
 }
 
@@ -273,15 +274,17 @@ func (x reach) recallSome(docs []*Document, limit int) bool {
 // This device's own cannot wait, and has had it recalled before it was signed.
 func (o *Order) gather() bool {
 	n := o.Entry.Scope.Space.n
-	if limit := n.Archiver.recallPage(); o.reach != noReach {
-		if n.process.Opening() || o.Entry.Own() {
-			limit = math.MaxInt
-		}
-		if o.reach.recallSome(o.documents(), limit) {
-			o.reach = noReach
-		}
+	limit := n.Archiver.recallPage()
+	if n.process.Opening() || o.Entry.Own() {
+		limit = math.MaxInt
 	}
-	return o.reach == noReach
+	for o.reach == noReach || o.reach.recallSome(o.documents(), limit) {
+		if o.reach = noReach; len(o.unsurveyed) == 0 {
+			return true
+		}
+		o.reach, o.unsurveyed = o.Doc.extentOf(TargetIDs(o.unsurveyed)...), nil
+	}
+	return false
 }
 
 // recallFor brings back what an order would reach, and lets others have the lock after each page. It is called with the lock held.
