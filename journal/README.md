@@ -80,6 +80,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [One scheduler for the uplink](uplink.md) | An import at 1 Mbit/s sends 98% useful bytes, against 2% |
 | [Proofs raise the uplink's estimate, and long readings lower it](estimate.md) | p99 delivered in a run's first 15 s fell from 2,647 ms to between 536 and 891 |
 | [A pace below the capacity](pace.md) | With six backlogs, the last hop of a live write is 15 to 41 ms late at p99, against over 250 |
+| [The steady tail](steady-tail.md) | Lost packets made 86% of the slowest deliveries, and hosts kept readers beside relays with room |
 | [An uplink that suddenly becomes slower](sudden-fall.md) | The fall is found in about a second, and the median delivery after one is 0.6 s, against 3 to 9 |
 | [Lost packets, and fewer marks](stalls-and-marks.md) | A backlog fills nine tenths of a lossy link, against six. Marks were not cut |
 | [Second copies on slow links](second-copies.md) | Slow hosts send 1.2 times what is needed, against 1.3 to 1.4. The heaviest schedules still use most of their minute |
@@ -106,6 +107,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [One feed, and no work for lateness](feed.md) | It replaced rounds and shedding. On slow links p99 fell from 5-16 s to 1.1-1.7 s in the simulation |
 | [Live writes while the hosts catch up](heal.md) | The slowest write after a partition fell from 2-3 s to 0.5 s, but not where writes keep the latest chunks |
 | [A backlog leaves by all of a space's hosts](all-hosts.md) | After a partition that left one host half of the readers, they are current in 24 s, against 47 |
+| [A new write waits for no backlog](live-first.md) | Eight ways in which it did. One package now decides what is new, and backlogs together get an eighth |
 | [Backlogs from colleagues' devices](neighbours.md) | Fifty newcomers catch up 15 to 50% sooner in the simulation. A heal gains nothing |
 | [A space in a file](bundles.md) | It is one side of the usual conversation, written through the gate |
 | [Stable paths](stable-paths.md) | A reader keeps its source until that fails or refuses. It replaced steering by the second |
@@ -160,6 +162,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [The first run is a page of the web app](first-run.md) | A newcomer needs no terminal |
 | [A returning device settles its own work](own-work-first.md) | Offline edits wait for the catch-up, and are made again after a move or an erasure |
 | [A redaction goes by IDs and places](redacting.md) | One yes clears a story, its history and its copies, and no word is stored |
+| [Two leaks that need absent knowledge](nobody-there-to-know.md) | What can and cannot be done about work that outruns a move, and a copy whose two ends nobody online holds |
 | [A repair hides what it replaces](hiding-what-a-repair-replaces.md) | Readers of a copy are no longer shown the versions that a late redaction has replaced. Their keys stay |
 
 ## The program
