@@ -65,9 +65,29 @@ The time until 99% were current went from 33.7 to 26.3 s, and from 37.7 to 34.1.
 | To hosts | 3.5 | 3.7 |
 | To relays | 0.9 | 0.9 |
 
-A copy counts here once it is begun, so these are upper bounds. Between hosts they are a seventh of the backlog, but under 1% of all that the heal sends, so we left them.
+A copy counts here once it is begun, so these are upper bounds. Between hosts they are a seventh of the backlog, and under 1% of all that the heal sends, so we first left them. That was wrong, as the next run showed.
 In the traces, a host sends the first items of a page right behind the `Coming` that names them, and the `Skip` is a round trip late. Others had been fetched as the parents of a new write.
 A device gets a second copy mostly because it gives up a source after 10 s, or changes relays, while an item is half sent.
+
+## On a quarter of the network
+
+That was one run on 163 machines, with all of the day's changes so far. **The target of 30 s was missed.** 99% were current after 43 s, against 49 and 51, and half after 22 s, against 12.
+
+For 35 s after the heal the uplinks sent a flat 6.2 Gbit/s of documents, and new writes took about 4.3 of that. The backlog's first copies come to 86 Gbit, so it cannot leave in under about 40 s, and it ended only once the load had.
+The floor of 20 s had counted on 4.6 Gbit/s to spare. Before, small spaces were current sooner while the large ones' new writes were kept waiting.
+
+So only sending less helps. Most spaces there have five hosts and a backlog of a few items, and hosts began 5.7 Gbit of second copies for each other, beside 8.3 of first ones. Those go ahead of other backlogs, and beside new writes.
+A host now waits two round trips, or 100 ms, before it begins another's backlog, if the space has three hosts or more. With 60 such spaces on 16 hosts, in the simulation:
+
+| | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Copies for each one needed, before | 1.59 | 1.57 | 1.61 | 1.64 |
+| With the wait | 1.09 | 1.04 | 1.09 | 1.07 |
+| Seconds until the last host has it all, before | 4.2 | 4.4 | 4.3 | 3.8 |
+| With the wait | 3.9 | 5.2 | 4.3 | 4.1 |
+
+The last host is no sooner on these uplinks, which have nothing else to send. We take it that the first to promise gets more than its share. A host that is still being filled is not waited for: it was sent more copies that way. Waiting only while the uplink is full changed nothing, since it is not yet full when the comparisons end.
+Devices were begun another 4.3 Gbit twice, most of it by a second host. We take those for requests that lapsed while the first was only busy, and did not change that.
 
 ## What failed
 

@@ -34,6 +34,20 @@ func (q *sendQueue) announce(queued []*outgoing) {
 	})
 }
 
+// holds reports whether the start of a backlog waits for another host to say what to skip. A short one would have gone before the answer came.
+func (p *promises) holds(o *outgoing) bool {
+	c, s := p.channel, p.channel.space
+	return o.lane == bulkLane && c.host && s.host && c.theirs&protocol.Ready != 0 && o.listable && !o.pushed && o.entry.WorthListing() &&
+		c.link.writer.offsetOf(bulkLane, o) == 0 && len(s.graph.Hosts()) > 2 && !s.due(o.queuedAt.Add(c.link.liveness.hedgeTime(minHedge)))
+}
+
+// tick ends that wait.
+func (p *promises) tick() {
+	if c := p.channel; c.host && c.space.host && len(c.queue.lanes[bulkLane]) > 0 && !c.queue.laden {
+		c.wake()
+	}
+}
+
 // of returns what is promised of a set. A promise ends with its comparison, which is given up if nothing arrives.
 func (p *promises) of(set *history.ItemSet) map[item.ID]bool {
 	if p.items[set] == nil || !p.channel.link.well() || p.channel.compare.sets[set.Slot].until.IsZero() {

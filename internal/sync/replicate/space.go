@@ -243,6 +243,7 @@ func (s *space) tick() {
 		c.publicNews.tick()
 		c.follower.tick()
 		c.pushBack.tick()
+		c.promises.tick()
 	}
 	s.pushed.tick(s)
 	s.tickAges()
