@@ -80,6 +80,35 @@ That was before it came to ignore two packets for each echo. Only Linux has the 
 - **Low first guesses.** At the start, 43 peers had an estimate, and over half of those were under 25 Mbit/s. A crowd of starting devices had given them. Readers went to the peers with none, which sent unpaced. A relay that had called itself narrow got no writes, and never spoke again.
   A guess under 40 Mbit/s is now forgotten after 8 s without traffic, unless samples have borne it out. A relay reports again when its reading rises, and is wary only of a rise from a capacity that was borne out.
 - **Unpaced floods.** A peer with no estimate wrote up to 3 MB in 100 ms. Small writes now run about 1 MB ahead of what has been seen to leave, and no more. On a fast link, the first larger fan-out waits a round trip.
+- **High first guesses.** A provider's limit lets a short burst through at once, and peers began with up to 398 Mbit/s. A first capacity is now at most 1.4 times what has left beyond such an allowance.
+  In the model, with an allowance of 25 ms, the worst of 40 fell from 4.1 times the uplink to 1.4, and the bytes sent again in the next 5 s from 5.1% to 2.3%. A bound of 1.2 failed two tests.
+
+## Together
+
+The new builds also have that day's changes to the order on an uplink and to backlogs, so these figures are not of this entry's changes alone. Times are delivered, in ms. Each cell is one run.
+
+| On the testbed, 50 s | Seed | p50 | p90 | p99 | p99 after the first 10 s | Packets dropped |
+|---|---|---|---|---|---|---|
+| Before | 5; 6 | 177; 168 | 577; 477 | 2,994; 1,715 | 1,210; 857 | 12,360; 23,356 |
+| After | 5; 6; 7 | 150; 156; 153 | 245; 251; 264 | 928; 419; 574 | 280; 323; 359 | 4,795; 2,763; 3,379 |
+
+Earlier single runs, on a busier machine, had a p99 of 1,619 and 4,652 with cause 1 mended alone, 4,790 with the first form of the ceiling, and 1,113, 3,638 and 734 on the way to this build.
+Three more ran while the machine was full, and all collapsed: one with cause 1 mended alone, and two, which were worse, with a new gauge. The package's model with late and stalling echoes shows no such difference, but no run settled it.
+
+The quarter network ran once more, with all but the bound on high first guesses. Its machines were others.
+
+| Before any fault | p50 | p90 | p99 | Writes over 400 ms: in the first 10 s; from 10 to 30 s; later |
+|---|---|---|---|---|
+| Before | 160 | 440 | 2,058 | 597; 607; 911 |
+| After | 153 | 305 | 1,026 | 380; 305; 329 |
+
+## What stands in the way of 400 ms
+
+- **The first 10 s** have 110 of the 194 writes over a second, and 98 of those came from a peer that was losing packets. 66 of the 88 peers began with no estimate. After 20 s, p99 is 637.
+- **One machine** had up to 89% of its CPU withheld, and hosted the largest space. It was on the route of 62 of the 70 later writes over a second, and of all 19 while a host was killed. Its estimate fell to 8 Mbit/s each time, and took seconds to rise.
+  Without its routes, p99 after 20 s is 508, and 435 at the kill. Nothing takes its readers off such a host.
+- **Estimates are still too high at times.** After 45 s, about a tenth were over 100. Of the later writes over 400 ms, a quarter came from such a peer as it lost packets.
+- With perfect estimates and no TCP, the model of the trees gives 300.
 
 ## What failed
 
@@ -88,3 +117,4 @@ That was before it came to ignore two packets for each echo. Only Linux has the 
 - **Probes that ignore the ceiling** lost packets themselves, and so renewed it for ever.
 - **A first flood of 512 or 768 KiB.** The write that should start the pace then gave no reading.
 - **Forgetting every guess.** A right one of 100 Mbit/s went too.
+- **Starting the pace at the first heavy loss.** With a queue of 100 ms the model lost 3.4% in place of 3.7%. It is `experiments/trees/losses-start-the-pace.patch`.
