@@ -30,7 +30,7 @@ Its links are so slow that every host counts as narrow. So the figures below are
 
 1. **A feed went in order, however late.** Once it could not keep up, every write was late, and the reader did not even hold its listing.
 2. **A reader's `Skip` never reached its relay.** The gate lets a device tell a relay nothing of content, and dropped it without a word.
-3. **Requests crossed their answers.** A reader repeats a request to a relay every second, and one in about ten of those brought a second copy.
+3. **Requests crossed their answers.** A reader repeats a request to a relay every second, and in a test 7 to 10% of its copies came twice.
 4. **A backlog stayed with its relay,** however full that was.
 5. **A relay that had once reported a tiny capacity got no readers, and so never reported again.** Three of eleven were lost to the largest space for a whole run. That belongs to the tree, and is not part of these changes.
 
@@ -71,6 +71,15 @@ The new build of seed 5 had no host's help. Those of seeds 6 and 7 also had that
 | The largest space: a reader waits, median, s | 9.3; 6.8 | 7.2; 7.0 | 17.5; 6.2 |
 | p99 | 51; 61 | 50; 58 | 58; 52 |
 
+These two had the checks, and all of that hour's changes. Each is one run.
+
+| | Before | After |
+|---|---|---|
+| `full-uplinks.json` at twice its rate | `exact-holdings` fails, with writes still coming after 60 s | All 19 pass, and the last comes after 41 s |
+| [With a kill, a wave and a partition](../experiments/pastlimit/with-faults.json), at 1.5 times | Not run | All 19 pass |
+
+An earlier build with only some of the changes failed `no-centre` 12 times in 26,860 in the second, on a machine that was short of CPU.
+
 ## What failed
 
 - **A host that took over whenever no sender was waiting for its uplink.** It did well in the simulation. On real peers it took 27 and 30 s on seed 5, and 45 s or more on seeds 6 and 7: one host sent to 71 or 94 readers while their relays were idle.
@@ -84,7 +93,8 @@ The new build of seed 5 had no host's help. Those of seeds 6 and 7 also had that
 ## What is left
 
 - **The shortfall still lands on the largest spaces.** Their readers wait about 7 s at the median, and those of small ones about 1 s.
-- 5 to 10% of the bytes are still second copies. Most come from changes of carrier, and from a reader that asks its standby.
+- **A read can still give up.** It tries each source three times, and takes one that sends nothing for 500 ms for silent. In `full-uplinks.json`, 7 of 887 authors' reads of their own write failed so, against 1 before. One more failed with "item not found". Neither was traced.
+- 5 to 10% of the bytes are still second copies, and 16% in `full-uplinks.json`. Most come from changes of carrier, and from a reader that asks its standby.
 - Readers change places only among the carriers that their host already uses.
 - The brake still cannot hold a crowd.
 - The quarter network was not run at 1.5 times or at twice the rate with these changes.
