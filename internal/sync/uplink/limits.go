@@ -11,15 +11,15 @@ const (
 	lateAfter = 300 * time.Millisecond
 	// Any other keeps it until latest. It waits by chance, and would wait several times as long if later ones passed it.
 	latest = 3 * time.Second
-	// What does not go first shares the rest of the uplink by these weights, and so do small writes while they are behind.
+	// What does not go first shares the rest of the uplink by these weights. While small writes are behind, that is one part in restShare.
+	restShare      = 4
 	fellowWeight   = 256
-	smallWeight    = 256
 	upstreamWeight = 64
 	lateWeight     = 16
 	largeWeight    = 8
 	// Backlogs get one part in backlogShare of that at least, and share it by these.
 	backlogShare  = 8
-	stockWeight   = 64
+	stockWeight   = 8
 	catchUpWeight = 1
 )
 

@@ -48,7 +48,6 @@ func (c Class) first() bool { return c < Late }
 func (c Class) backlog() bool { return c >= Stock }
 
 var weights = [classCount]float64{
-	Across: smallWeight, Onward: smallWeight, Small: smallWeight,
 	Late: lateWeight, Fellow: fellowWeight, Upstream: upstreamWeight, Large: largeWeight, Stock: stockWeight, CatchUp: catchUpWeight,
 }
 
@@ -70,38 +69,42 @@ type Request struct {
 //
 //  1. Small writes go first come, first served, since sharing would make every write's last reader wait longer.
 //  2. The rest is start-time fair queueing among flows and classes.
-//  3. While small writes are behind, they together count as one more flow, since later ones may need what the rest brings.
-//  4. Backlogs queue apart, or those of twenty spaces would add up to more than any new write's weight.
-//     They get one part in backlogShare of what the small writes leave, and all that nothing else wants.
+//  3. While small writes are behind, the rest gets one part in restShare, since later ones may need what it brings.
+//  4. Backlogs queue apart. They get one part in backlogShare of what the small writes leave, and all that nothing else wants.
+//
+// Those parts are of all flows together. Weights would add up, and a host has hundreds of spaces.
 type Queue struct {
 	virtual, backlogs float64
-	// behind is set if the last small write was late, and small is then what they have had.
+	// behind is set if the last small write was late.
 	behind bool
-	small  float64
-	// credit is the bytes that the others may have before a backlog is due.
-	credit int
+	// rest is what rule 3 owes, and backlog what rule 4 does.
+	rest, backlog share
 }
+
+// share is the bytes that one side may have before the other is due.
+type share int
+
+func (s share) due() bool { return s < 0 }
+
+// pass counts bytes of the side that has most, and give those of the side that has one part in so many.
+func (s *share) pass(bytes int)        { *s = max(*s, 0) - share(bytes) }
+func (s *share) give(bytes, parts int) { *s = min(*s, 0) + share((parts-1)*bytes) }
 
 // Before reports whether a should go before b. Of equals, the caller takes the one that has waited longer.
 func (q *Queue) Before(a, b Request) bool {
-	inOrder := cmp.Compare(a.Class, b.Class)
-	if inOrder == 0 && a.Class.first() {
-		inOrder = cmp.Compare(a.Serial, b.Serial)
-	}
 	switch {
-	case !q.behind && (a.Class.first() || b.Class.first()):
-		return inOrder < 0
+	case a.Class.first() && b.Class.first():
+		return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Serial, b.Serial)) < 0
+	case a.Class.first() || b.Class.first():
+		return b.Class.first() == (q.behind && q.rest.due())
 	case a.Class.backlog() != b.Class.backlog():
-		return a.Class.backlog() == (q.credit < 0)
+		return a.Class.backlog() == q.backlog.due()
 	}
-	return cmp.Or(cmp.Compare(q.start(a), q.start(b)), inOrder) < 0
+	return cmp.Or(cmp.Compare(q.start(a), q.start(b)), cmp.Compare(a.Class, b.Class)) < 0
 }
 
 func (q *Queue) start(r Request) float64 {
-	switch {
-	case r.Class.first():
-		return max(q.virtual, q.small)
-	case r.Class.backlog():
+	if r.Class.backlog() {
 		return max(q.backlogs, r.Flow.finish[r.Class-Late])
 	}
 	return max(q.virtual, r.Flow.finish[r.Class-Late])
@@ -109,17 +112,19 @@ func (q *Queue) start(r Request) float64 {
 
 // Serve counts a request against its flow.
 func (q *Queue) Serve(r Request) {
+	if r.Class.first() {
+		q.behind = r.Waited >= lateAfter
+		q.rest.pass(r.Bytes)
+		return
+	}
 	start := q.start(r)
-	finish := start + float64(r.Bytes)/weights[r.Class]
-	switch {
-	case r.Class.first():
-		if q.behind = r.Waited >= lateAfter; q.behind {
-			q.virtual, q.small = start, finish
-		}
-	case r.Class.backlog():
-		q.backlogs, r.Flow.finish[r.Class-Late], q.credit = start, finish, min(q.credit, 0)+(backlogShare-1)*r.Bytes
-	default:
-		q.virtual, r.Flow.finish[r.Class-Late], q.credit = start, finish, max(q.credit, 0)-r.Bytes
+	r.Flow.finish[r.Class-Late] = start + float64(r.Bytes)/weights[r.Class]
+	if q.rest.give(r.Bytes, restShare); r.Class.backlog() {
+		q.backlogs = start
+		q.backlog.give(r.Bytes, backlogShare)
+	} else {
+		q.virtual = start
+		q.backlog.pass(r.Bytes)
 	}
 }
 

@@ -48,7 +48,13 @@ func TestSmallWritesShareTheUplinkOnlyWhileTheyAreBehind(t *testing.T) {
 		t.Errorf("writes that are on time get %.2f", got[0])
 	}
 	small.Waited = lateAfter
-	if got := shares([]Request{small, parents, {Class: CatchUp, Flow: new(Flow), Bytes: 1000}}); got[0] < 0.4 || got[1] < 0.4 || got[2] == 0 {
-		t.Errorf("late writes, another host's parents and a backlog get %.2f", got)
+	for _, spaces := range []int{1, 100} {
+		waiting := []Request{small, {Class: CatchUp, Flow: new(Flow), Bytes: 1000}}
+		for range spaces {
+			waiting = append(waiting, Request{Class: Fellow, Flow: new(Flow), Bytes: 1000})
+		}
+		if got := shares(waiting); math.Abs(got[0]-(1-1.0/restShare)) > 0.02 || slices.Min(got) == 0 {
+			t.Errorf("late writes, a backlog and the parents of %d spaces get %.3f", spaces, got)
+		}
 	}
 }
