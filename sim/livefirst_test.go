@@ -110,3 +110,33 @@ func TestASpaceThatIsLateByChanceIsNotPassedByTheOthers(t *testing.T) {
 	}
 	w.timed(900*time.Millisecond, "the earlier writes arrive", storedBy(clump, first.readers...))
 }
+
+// Each space's backlog for its other host is urgent too, since that host's readers wait for it.
+func TestSmallWritesThatAreBehindAreNotStarvedByTheHealsOfManySpaces(t *testing.T) {
+	w, host, big, _ := newCappedHost(t)
+	others, owner := w.hostsNamed("other", 20), w.person("editor")
+	var spaces []*space
+	for _, other := range others {
+		s := w.space(owner, host, other)
+		s.save(owner, s.root, "first")
+		spaces = append(spaces, s)
+	}
+	w.run(5 * time.Second)
+	w.net.split(others...)
+	w.run(10 * time.Second)
+	var backlog, clump []*write
+	for _, s := range spaces {
+		backlog = append(backlog, s.writeSized(owner, "photo", 800_000))
+	}
+	w.run(20 * time.Second)
+	w.net.heal()
+	before := host.uplink.carried
+	w.within(10*time.Second, "the backlog begins", func() bool { return host.uplink.carried-before > 3_000_000 })
+	for i := range 4 { // These take 0.8 s.
+		clump = append(clump, big.writeSized(big.owner, fmt.Sprint("story", i), 30_000))
+	}
+	w.timed(1500*time.Millisecond, "the writes arrive", storedBy(clump, big.readers...))
+	for i, other := range others {
+		w.within(10*time.Second, "the backlog arrives", storedBy(backlog[i:i+1], other))
+	}
+}
