@@ -17,7 +17,7 @@ Writes count from the moment of the heal, for readers on both sides. Every reque
 | 4. A comparison's findings queued behind the reader's own backlog of blobs | A change of hosts took 5 to 10 s to find one write | Blobs that have yet to begin yield |
 | 5. A link has one half-sent item in each lane. It kept its low class while another space's write waited for that lane | Read in the code | It has the class of the most urgent that waits |
 | 6. A feed that is a second late waits for large writes, which had a low class | 12 s | They have the feed's class |
-| 7. A relay took a missed write for a push, which got no turn while it had live ones | 7 to 12 s | It goes first, or takes turns with a feed that is late too |
+| 7. A relay took a missed write for a push, which got no turn while it had live ones | 7 to 12 s | It passes large writes, and takes turns with a feed that is late |
 | 8. A small write to a host's own reader pulled a large one of the same document into the first class | 21 of 34 Mbit/s for a second | On a full uplink the large one is listed, as for a relay's readers |
 
 Package `urgency` now says what is new, and gives every front its class. The earlier trace said that a fix for 7 "must tell one missed write from a backlog that new writes build on". The flag does that.
@@ -50,7 +50,7 @@ Seed 1 leaves one host more live writes than its uplink after the heal, which no
 
 With one space of 170 readers, whose partition leaves half of them one host of five, the heal's p99 went from 13,122 to 3,977 ms, and its p90 from 1,242 to 2,253. That is one run each, and both had [the backlog by all hosts](all-hosts.md).
 
-Two seeds ran once more on the final code, which has that hour's other changes to the tree, the backlog and the feed too:
+Two seeds ran once more on that code with that hour's other changes to the tree, the backlog and the feed:
 
 | p99 in ms, and writes over 2 s | Wave | The heal's first 10 s | The next 10 s |
 |---|---|---|---|
@@ -60,18 +60,36 @@ Two seeds ran once more on the final code, which has that hour's other changes t
 **Seed 4's heal is worse than before any change.** One host carried 24 readers of the largest space beside three other spaces, and fell 3 s behind. That space was then demoted, and shared equally with the other spaces' urgent requests.
 Its readers fetched some writes that their feed also brought. After 5 s the feed turned to listings, and those writes became backlog. We did not find out whether a change caused that, or the new draw of who serves whom.
 
+## On real machines, and two mistakes
+
+That code ran once on the quarter network. The wave's p99 fell from 4.2 to 1.4 s. **The heal's was still 37 s, its median rose from 548 to 957 ms, and the median device was current after 22 s in place of 12.**
+Most slow writes were of small spaces, and waited for their hosts' uplinks between 2 and 6 s after the heal. Ten spaces had hidden the first of these causes. Both are inferred from those routes and the code.
+
+- **Small writes that were behind counted as one flow,** beside a weight of 256 for each space's backlog to another host. That is way 1 again. With a hundred spaces they got next to nothing, and so stayed behind. They now keep three quarters, however many spaces there are. With 20 spaces, a clump that needs 0.8 s takes 1.0, and took over 1.5.
+- **A missed write's blobs went in the first class.** After a heal that is about 2 s of every uplink's spare room, and late readers ask for second copies too. They now follow the writes that are on time.
+
+A relay's backlog also went back from 64 times a reader's weight to the earlier 8, for the small spaces' sake. The simulation has too few of those to show a gain.
+
+| One run each: p99 in ms, and writes over 2 s | Wave, seed 4 | 5 | The heal's first 10 s, seed 4 | 5 |
+|---|---|---|---|---|
+| As it ran there | 452 (0) | 591 (0) | 15,790 (27) | 2,652 (1) |
+| Missed blobs follow timely writes | 500 (0) | 546 (0) | 4,598 (5) | 2,309 (1) |
+| And the three quarters, and the weight of 8 | 547 (0) | 563 (0) | 5,753 (14) | 3,293 (1) |
+
+Each row has that moment's other changes too. These mends had yet to run on real machines when this was written.
+
 ## What failed
 
-- **Never demoting** starves what new writes need. Hosts' missing parents waited 5 s behind small writes. So small writes that are 300 ms behind share the uplink with the rest, as one flow.
+- **Never demoting** starves what new writes need. Hosts' missing parents waited 5 s behind small writes. So small writes that are 300 ms behind leave the rest a quarter.
 - **Demoting a space for a second of its own queue** looked fair, and tripled the tail of every chance burst: 31 writes over 2 s on seeds 3 and 4, against 17. It now takes an uplink that is overcommitted too.
 - **Late writes in order of age** made a reader who opens a document wait over 3 s for its turns. They take turns, as before. The tables were measured with that order.
-- **A missed write that always passes the feed** kept slow readers from catching up with a burst within a minute. It now passes only a feed that is on time.
+- **A missed write that always passes the feed** kept slow readers from catching up with a burst within a minute. It now passes only large writes.
 - **Sending a missed write as live** would have needed no flag. But the gate lets a live write pass under looser rules, so we did not build it.
 - **Taking recent writes for new on a device that has just started** made the end of an import urgent, and kept it from its neighbours.
 
 ## What it costs
 
-- A heal's last 3 s of writes go ahead of its backlog. They were 9% of the bytes in its first 6 s, and raise the median there by up to a factor of two.
+- A heal's last 3 s of writes go ahead of its backlog. They were 9% of the bytes in its first 6 s.
 - A burst in one space can delay another's small writes until it counts as a flood, or for 3 s.
 - Each peer remembers 3 s of item IDs, which is one map insert for each delivery.
 
@@ -79,4 +97,5 @@ Its readers fetched some writes that their feed also brought. After 5 s the feed
 
 - **Hosts must meet, and then need a write's ancestors whole.** On the real machines, before these changes, a write of the heal's first second reached its last host after 2.4 s in the median and 9.4 at the 99th percentile. In the lopsided simulation all six writes over 1.2 s waited on a host for parents. The lone host sent the same ones to four others, which asked for them one at a time, each after 1.4 s of queue.
 - **A heal doubles every audience at once.** The trees were shaped for half, and some uplinks have more new writes than they can send for 5 to 10 s. Most writes over 2 s that are left wait in such a queue.
+- **A feed that is 5 s late turns to listings,** and its writes then come as backlog. On the real machines that took the largest space's slowest readers from 5 s to over 30.
 - **A write that takes over 3 s to reach a peer is backlog again** for whoever has yet to find it there.
