@@ -12,32 +12,31 @@ import (
 	"harborline/tools/testnet"
 )
 
-func TestAnAdminsOfflineErasureSparesOnlyACleanUpdate(t *testing.T) {
+func TestAnAdminsOfflineErasureWithdrawsAtOnceAndSparesHerNextPublication(t *testing.T) {
 	const story = "paper:tip.md"
-	for update, served := range map[string]string{"clean": "From a clerk.", "named": "", "none": ""} {
-		testnet.RunVirtual(t, update, func(t *testing.T) {
+	for then, served := range map[string]string{"publishes": "From a clerk.", "does nothing": ""} {
+		testnet.RunVirtual(t, then, func(t *testing.T) {
 			n, ctx := paperIn(t), t.Context()
 			n.editor.Share(n.reporter, "paper", client.Admin)
 			named := n.editor.Write(story, "From Petrov.", client.Replicated)
 			public := n.publish(story)
 			n.editor.Write(story, "From a clerk.", client.Replicated)
-			n.reporter.AwaitText(story, "From a clerk.")
 			time.Sleep(time.Minute)
-			whileOffline(n.reporter, func() {
-				wantCode(t, errorOf(n.reporter.Erase(ctx, eraseOf(story, named.Version))), client.CodeTimeout)
+			n.reporter.Stop() // Her own device has to finish it.
+			whileOffline(n.editor, func() {
+				wantCode(t, errorOf(n.editor.Erase(ctx, eraseOf(story, named.Version))), client.CodeTimeout)
+				if up := n.public(); len(up) > 0 {
+					t.Errorf("the withdrawal of %q is put off", up)
+				}
+				if then == "publishes" {
+					public = must(n.editor.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(story), Wait: client.Local}))(t)
+				}
 			})
-			switch update {
-			case "clean":
-				n.publish(story)
-			case "named":
-				must(n.editor.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(story), Version: named.Version, As: "other.md", Despite: true, Wait: client.Replicated}))(t)
-			}
-			n.editor.Stop() // Her own device has to finish it.
-			n.reporter.Start()
+			n.editor.Start()
 			time.Sleep(time.Minute)
 			n.serves(public.Link, served)
 			awaitNoTrace(t, n.host.Config.Home, "Petrov")
-			n.editor.Start()
+			n.reporter.Start()
 			time.Sleep(time.Minute)
 			n.serves(public.Link, served)
 		})

@@ -16,16 +16,14 @@ The first fix recalled only the public version that she had seen. A tester (a mo
 
 ## When the eraser is an admin
 
-Her device withdrew at once, and a withdrawal wins over an update that it had not seen.
+Her device withdraws at once, and a withdrawal wins over an update that it had not seen. This is still so, and is a known issue.
 
 | Option | Result |
 |---|---|
 | Withdraw, and let the other admin's device publish again | Not built. An automatic step would undo a withdrawal, and followers would have dropped their copies |
 | Put off every withdrawal that is made without word from most hosts | Not built. With one host of three in reach, that host would not get it, and her laptop may be shut when the others return |
-| Recall as a writer does, but only if the device is offline, another admin's device exists, and the clean text has left this one | Chosen. In any other case no clean update can have been missed, or a peer can take the withdrawal now |
+| Recall as a writer does, but only if the device is offline, another admin's device exists, and the clean text has left this one | Built, and undone the same day. It is `experiments/unfinished/put-off-withdrawal.patch` |
 
-In those same circumstances a device that is connected first hears from the hosts, so a laptop that has just woken sees the update.
+A tester (a model) showed two faults of the third. If she came back to one host of three and then shut her laptop, the erasure spread and the erased text stayed public, just as under the second. And if she published the clean text while still offline, the late withdrawal came after that publication and cancelled it. A story that is down by mistake can be published again, and a name that stayed public cannot be taken back.
 
-**Test.** `TestAnAdminsOfflineErasureSparesOnlyACleanUpdate` plays a clean update, one with the name, and none. The other admin is off when she returns.
-
-**Cost.** That withdrawal leaves after her catch-up and not before it, and a bundle carries only the recall. `erase` says that the copy is still up, and `publish withdraw` is immediate as before. So is Redact, whose preview says that the story will be withdrawn.
+**Test.** `TestAnAdminsOfflineErasureWithdrawsAtOnceAndSparesHerNextPublication` fails with the patch.

@@ -37,8 +37,8 @@ func (s *Service) beginHearing(ctx context.Context, public vault.Scope) context.
 	return door.Begin(ctx, hearingWait)
 }
 
-// Hears reports whether this device comes to have all that most hosts have of a scope's publications.
-func (s *Service) Hears(ctx context.Context, in vault.Scope) bool {
+// hears reports whether this device comes to have all that most hosts have of a scope's publications.
+func (s *Service) hears(ctx context.Context, in vault.Scope) bool {
 	public := publication.ScopeOf(in.Space)
 	ctx = s.beginHearing(ctx, public)
 	return s.Door.Hear(ctx, public) == nil && s.Door.Hear(ctx, in) == nil

@@ -34,7 +34,7 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 	if err != nil {
 		return schema.Written{}, err
 	}
-	heard := waiting != nil && s.Hears(ctx, at.Scope)
+	heard := waiting != nil && s.hears(ctx, at.Scope)
 	copies, err := s.Publications().AllCopies(at.Doc())
 	if err != nil {
 		return schema.Written{}, err

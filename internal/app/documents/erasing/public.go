@@ -15,17 +15,13 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
-	"harborline/internal/identity"
-	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
 // erasePublic deals with a document's public copies, one of which may be the document itself.
 func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error {
 	register := j.Publishing.Publications()
-	putsOff := !whole && j.mayHaveMissedUpdate(at, only)
 	var own, former []publication.Copy
 	if err := j.Vault.WithEveryRead(func() { own, former = register.Copies(at.Doc()), register.Former(at.Doc()) }); err != nil {
 		return err
@@ -33,7 +29,7 @@ func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error 
 	for _, c := range own {
 		switch {
 		case !c.Remote():
-			if err := j.eraseCopy(at, c, only, whole, putsOff, item.ID{}); err != nil {
+			if err := j.eraseCopy(at, c, only, whole, item.ID{}); err != nil {
 				return err
 			}
 		case c.Up() && whole:
@@ -48,29 +44,11 @@ func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error 
 	for _, c := range former {
 		if c.Link.Version == (item.ID{}) || c.Link.Version == c.Public.Version {
 			continue
-		} else if err := j.eraseCopy(at, c, only, whole, false, c.Link.Version); err != nil {
+		} else if err := j.eraseCopy(at, c, only, whole, c.Link.Version); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// mayHaveMissedUpdate reports whether this device is offline, while another admin's could have published the text that replaced some versions.
-// A withdrawal would win over that update. So the device only recalls the story, as a writer's does, and withdraws it once it has caught up.
-func (j *job) mayHaveMissedUpdate(at locate.Document, erased []item.ID) bool {
-	public, me := publication.ScopeOf(at.Scope.Space), j.Catalog.Device.ID()
-	shared := false
-	_ = j.Node.Graph(public.Space, func(g *authority.Graph) { // An unknown space has no admins.
-		publishes := func(device identity.DeviceID) bool { return g.DeviceLevel(device, public.ID) == authority.Admin }
-		shared = publishes(me) && slices.ContainsFunc(g.Readers(at.Scope.ID), func(c identity.Chain) bool { return c.Device() != me && publishes(c.Device()) })
-	})
-	hasLeft := func(id item.ID) bool {
-		return slices.ContainsFunc(j.Node.Reader.Revisions(public.Space, at.Resource, id), func(r replicate.Revision) bool { return r.Author != me }) ||
-			j.Node.Writes.State(public.Space, id) >= replicate.Saved
-	}
-	return shared && at.Scope != public && slices.ContainsFunc(j.Publishing.Publications().Copies(at.Doc()), publication.Copy.Up) &&
-		slices.ContainsFunc(j.successorsOf(at, erased), hasLeft) &&
-		!j.Publishing.Hears(j.ctx, at.Scope) && j.Node.Freshness(public.Space, public.ID).State == freshness.Offline
 }
 
 // upTo returns the part of a history, oldest first, that leads to a version.
@@ -86,8 +64,8 @@ func upTo(log []vault.Revision, last item.ID) []vault.Revision {
 
 // eraseCopy erases a copy's versions: all of them, or those with the bytes of one of only. If the current one is among
 // them, it withdraws the copy first. A withdrawal stays, since it is what makes followers delete theirs, but the name goes with a whole document.
-// With putsOff, a withdrawal is left for later. If another document has taken the copy over, last is the latest version that was this one's.
-func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, whole, putsOff bool, last item.ID) error {
+// If another document has taken the copy over, last is the latest version that was this one's.
+func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, whole bool, last item.ID) error {
 	public, takenOver := c.Public, last != item.ID{}
 	log, err := j.Vault.Log(public.Scope, public.Resource)
 	if err != nil {
@@ -110,7 +88,7 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 	}
 	withdraws := !public.Deleted && slices.Contains(doomed, public.Version)
 	level, _ := j.Catalog.LevelIn(public.Scope) // on failure it is none
-	mayErase := level == authority.Admin && c.Proven && (!withdraws || !putsOff)
+	mayErase := level == authority.Admin && c.Proven
 	switch {
 	case withdraws:
 		j.takedowns = append(j.takedowns, &schema.Takedown{Scope: public.Scope.ID.String(), Resource: public.Resource.String(), Path: public.Path, Withdrawn: mayErase})
