@@ -243,7 +243,7 @@ func (s Settler) readers(in vault.Scope) (people int, devices []identity.DeviceI
 	return len(persons), devices
 }
 
-// remakeAfterErasure applies rule 2. If the eraser has left no text, the edit waits for review like any that crossed an erasure.
+// remakeAfterErasure applies rule 2. If the eraser has left no text, the edit waits for review, without the words that were redacted.
 func (j *joiner) remakeAfterErasure(u replicate.Unsettled) error {
 	tainted, present := j.splitAtErasure(u)
 	doc, _ := j.Node.Reader.Document(j.scope.Space, j.resource)
@@ -263,7 +263,9 @@ func (j *joiner) remakeAfterErasure(u replicate.Unsettled) error {
 			return tainted[id] && !slices.Contains(u.Erased, id) && !j.history.Includes(present, []item.ID{id})
 		})
 		onto, losers, err := j.join(present, 0)
-		if err != nil || onto.Deleted || len(losers) > 0 {
+		if err == nil && onto.Deleted {
+			return j.blankLeftBehind(run, onto.Entry, u.Erased)
+		} else if err != nil || len(losers) > 0 {
 			return err
 		} else if run.base, _, err = j.join(fork, 0); err != nil {
 			return err

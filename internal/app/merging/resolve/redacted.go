@@ -144,13 +144,16 @@ func (j *joiner) askAbout(d *draft, words []string) error {
 	return nil
 }
 
-// blankLeftBehind is for saves that stay at the place which their document has left. It writes them again without the words that were redacted.
-func (j *joiner) blankLeftBehind(run *ownRun, moved vault.Entry, erased []item.ID) error {
+// blankLeftBehind is for saves that stay where their document has ended, by a move or a deletion. It writes them again without the words that were redacted.
+func (j *joiner) blankLeftBehind(run *ownRun, end vault.Entry, erased []item.ID) error {
+	if len(run.unsent) == 0 || len(erased) == 0 || run.end != nil || len(run.replacements) > 0 {
+		return nil
+	}
 	first, err := j.load(run.unsent[0])
-	if err != nil || len(erased) == 0 || run.end != nil || len(run.replacements) > 0 {
+	if err != nil {
 		return err
 	}
-	m, parents := j.remaking(run, &draft{Entry: moved}), first.Parents
+	m, parents := j.remaking(run, &draft{Entry: end}), first.Parents
 	if changed, err := j.blankRedacted(run, erased, m.onto); !changed {
 		return err
 	}

@@ -38,7 +38,7 @@ type draft struct {
 //  3. it was made of a version that does. If it is just one of its parents again, only that counts.
 //
 // A merge with no conflict keeps each side's cuts. So once it is vetted, a side does not count if the others have cut what made it earlier.
-// What cannot be read counts as earlier, and so does an erased version that is not the shared one.
+// What cannot be read counts as earlier, and so does an erased version that the guest is not known to have had.
 func (r *round) isEarlier(id item.ID) (bool, error) {
 	return (&drafts{r, r.pastOf(r.link), map[draft]bool{}}).isEarlier(draft{id: id})
 }
@@ -72,7 +72,7 @@ func (ds *drafts) judge(d draft) (bool, error) {
 	if err != nil {
 		return false, err
 	} else if version.AfterGap && knew {
-		if written, err := ds.Vault.Stat(ds.team, ds.Resource, d.id); err != nil || slices.Contains(written.Parents, ds.Version) { // That is the erased parent.
+		if written, err := ds.Vault.Stat(ds.team, ds.Resource, d.id); err != nil || ds.followsGuestsText(written) {
 			return false, err
 		}
 	}
@@ -105,6 +105,12 @@ func (ds *drafts) judge(d draft) (bool, error) {
 	}
 	cut, err := ds.areCutBy(earlier, others)
 	return !cut, err
+}
+
+// followsGuestsText reports whether a version was made from the shared one, or only from those that were last passed on. They may have been erased since.
+func (r *round) followsGuestsText(written vault.Entry) bool {
+	return slices.Contains(written.Parents, r.Version) ||
+		len(written.Parents) > 0 && !slices.ContainsFunc(written.Parents, func(parent item.ID) bool { return !r.wasPassedOn(r.link, parent) })
 }
 
 // areCutBy reports whether some sides of a merge are earlier only through the base that they share with the others, and have brought nothing back since.
