@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
@@ -34,7 +35,7 @@ func (v *Vault) Rename(ctx context.Context, in Scope, resource item.ResourceID, 
 }
 
 // Copy begins a move: it makes a new document in another scope, and returns it with the versions that it stands for.
-// Pass those to [Vault.Supersede] once the copy is safe. Unless version is zero, it must be the current one.
+// Pass those to [Vault.EndMove] once the copy is safe. Unless version is zero, it must be the current one.
 func (v *Vault) Copy(ctx context.Context, from Scope, resource item.ResourceID, version item.ID, to Scope, path string) (copied Entry, seen []item.ID, _ error) {
 	target, err := v.reserve(ctx, to, path, resource)
 	if err != nil {
@@ -102,11 +103,11 @@ func (v *Vault) Supersede(ctx context.Context, in Scope, resource item.ResourceI
 	return v.rewriteParents(ctx, in, w, func(e *edit) (document.Written, error) { return e.leaveFor(successor), nil })
 }
 
-// SupersedeSecond is Supersede for a document that is known to have moved elsewhere. That move stands.
-func (v *Vault) SupersedeSecond(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID, successor item.ResourceID) (Entry, error) {
-	w := Write{Resource: resource, Parents: seen, Action: document.MovedAway}
-	return v.rewriteParents(ctx, in, w, func(e *edit) (document.Written, error) {
-		e.yields = true
+// EndMove is Supersede for a move that began at some time, which becomes the end's date. With yields, the document is known to have moved elsewhere, and that move stands.
+func (v *Vault) EndMove(ctx context.Context, from Doc, seen []item.ID, successor item.ResourceID, began time.Time, yields bool) (Entry, error) {
+	w := Write{Resource: from.Resource, Parents: seen, Action: document.MovedAway, Time: began}
+	return v.rewriteParents(ctx, from.Scope, w, func(e *edit) (document.Written, error) {
+		e.yields = yields
 		return e.leaveFor(successor), nil
 	})
 }

@@ -107,7 +107,7 @@ type Found struct {
 	Blanks Blanks
 }
 
-// Find returns the remarks in a document's margin in which a search finds something, even those that are not shown. It counts those that it cannot read.
+// Find returns the remarks in a document's margin in which a search finds something, even those that are not shown. It only counts those that it cannot read, or that a move keeps from this person.
 func (s *Service) Find(ctx context.Context, at locate.Document, search func(string) []merge.Span) (found []Found, unread int, _ error) {
 	bounded, cancel := context.WithTimeout(ctx, awaitsync.JoinWait)
 	defer cancel()
@@ -124,14 +124,23 @@ func (s *Service) Find(ctx context.Context, at locate.Document, search func(stri
 	if err != nil {
 		return nil, 0, err
 	}
+	isSaidHere, err := s.Catalog.ShownComments(at.Doc())
+	if err != nil {
+		return nil, 0, err
+	}
 	x, shown, decided := s.texts(ctx), map[item.ID]bool{}, map[item.ID]bool{}
 	for _, r := range listed {
 		shown[r.shown()] = r.Act == says && r.Standing.Admitted()
 		decided[r.Thread] = decided[r.Thread] || r.Standing.Admitted() && (r.Act == accepts || r.Act == declines)
 	}
 	for _, r := range parse(remarks) {
+		said := cmp.Or(r.Replaces, &original{r.ID, r.Author, r.Written.UnixNano()})
+		if r.Act == says && !isSaidHere(r.Author, r.Written) && !isSaidHere(said.Author, time.Unix(0, said.Written)) {
+			unread++
+			continue
+		}
 		blanks := Blanks{Own: append([][]merge.Span{search(r.Text)}, x.findInEdits(r, search)...)}
-		if shown[r.ID] && !decided[cmp.Or(r.Replaces, &original{ID: r.ID}).ID] {
+		if shown[r.ID] && !decided[said.ID] {
 			blanks.Rewording = x.rewordingOf(r, search)
 		}
 		if blanks.Rewording != nil || slices.ContainsFunc(blanks.Own, func(spans []merge.Span) bool { return len(spans) > 0 }) {

@@ -31,7 +31,7 @@ func (c *Catalog) movedOutOfSight(doc vault.Doc) (end vault.Entry, log []vault.R
 }
 
 // ShownComments returns a test of whether this device's user may be shown what someone said about a document at some time.
-// A move does not say which comments it had seen, so the dates decide. Admins are shown them all, since none waits for review.
+// A move does not say which comments it had seen, so the date on which it began decides. Admins are shown them all, since none waits for review.
 func (c *Catalog) ShownComments(doc vault.Doc) (shown func(author identity.DeviceID, written time.Time) bool, _ error) {
 	_, log, err := c.movedOutOfSight(doc)
 	move := slices.IndexFunc(log, func(r vault.Revision) bool { return r.Action == document.MovedAway && r.Standing.Admitted() })
@@ -40,7 +40,7 @@ func (c *Catalog) ShownComments(doc vault.Doc) (shown func(author identity.Devic
 	}
 	isOwn := c.ownDevices(doc.Scope.Space)
 	return func(author identity.DeviceID, written time.Time) bool {
-		return !written.After(log[move].Written) || isOwn(author)
+		return !written.After(log[move].Time) || isOwn(author)
 	}, nil
 }
 

@@ -275,11 +275,8 @@ func (s Service) end(ctx context.Context, m Move) error {
 	ended, repeated := ends[m.To.Resource]
 	if !repeated {
 		s.Life.LogFailure("noting a move", leftovers.NoteMover(v, from.Scope))
-		write := v.Supersede
-		if len(ends) > 0 {
-			write = v.SupersedeSecond
-		}
-		if ended, err = write(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource); err != nil {
+		copied, _ := v.Stat(m.To.Scope, m.To.Resource, m.Copy) // If it has been erased, the end is dated now.
+		if ended, err = v.EndMove(ctx, from, m.Seen, m.To.Resource, copied.Written, len(ends) > 0); err != nil {
 			return err
 		}
 	}
