@@ -20,3 +20,5 @@
 **Test.** `TestALateRedactionReachesEachTextThatWasMadeMeanwhile` searches the history that the outside reader gets. `TestAWriterAtTheNewPlaceIsNotShownWhatALateRedactionReplaced` does so for a writer, and shows that an edit which cuts nothing hides nothing.
 
 **Cost.** One note for each repair. A log, a read of a named version or an editor's poll looks up one note, unless it is an admin's. In a repaired document it also walks the history.
+
+**An ordinary correction counts too.** A tester (a model) changed "Monday" to "Tuesday" offline, and a writer at the new place was then shown one version of four. No diff can tell that from a name that was replaced, and showing the name is worse, so it stays as a known issue.
