@@ -101,7 +101,7 @@ func TestAnEditThatCannotFollowAMoveIsShownToTheAdminsWhileItWaits(t *testing.T)
 	})
 }
 
-func TestAWriterAtTheNewPlaceIsNotShownWhatALateRedactionReplaced(t *testing.T) {
+func TestAWriterAtTheNewPlaceKeepsTheHistoryAfterALateEdit(t *testing.T) {
 	for _, route := range []string{"copy", "move"} {
 		for edit, text := range map[string]string{"cut": tipCut, "ordinary": tipNamed + "\nSoon.\n"} {
 			testnet.RunVirtual(t, route+" "+edit, func(t *testing.T) {
@@ -126,9 +126,9 @@ func TestAWriterAtTheNewPlaceIsNotShownWhatALateRedactionReplaced(t *testing.T) 
 				dan.AwaitText(there, now+"\nOne.\n")
 				dan.Write(there, now+"\nTwo.\n", client.Replicated)
 				must(dan.ReadAll(ctx, testnet.Doc(there), later.Version))(t)
-				for p, want := range map[*testnet.Peer]bool{c.ana: true, c.cat: true, dan: edit == "ordinary"} {
-					if got := strings.Contains(wordsFor(t, p, "wide"), tipNamed); got != want {
-						t.Errorf("%s is shown the first text: %v", p.Self.Name, got)
+				for _, p := range []*testnet.Peer{c.ana, c.cat, dan} {
+					if !strings.Contains(wordsFor(t, p, "wide"), tipNamed) {
+						t.Errorf("%s is not shown the first text", p.Self.Name)
 					}
 				}
 			})

@@ -14,8 +14,7 @@ import (
 )
 
 // When a late redaction reaches a copy or a move with new readers, the versions that it replaces still have the words.
-// They are shown to those who made the copy or the repair, since they read the original, and to the admins, who can erase them.
-// Another writer is shown only their own, and any that waits for review. Nothing is destroyed.
+// They are shown only to those who may write there, who need them to review the repair. Nothing is destroyed.
 
 // HidesVersions reports whether [Catalog.ShownVersions] may be false for any version of a document.
 func (c *Catalog) HidesVersions(doc vault.Doc) bool {
@@ -46,8 +45,7 @@ func waitsForReview(r vault.Revision, current vault.Entry) bool {
 
 // replacedVersions returns those of a document that this device's user is no longer shown.
 func (c *Catalog) replacedVersions(doc vault.Doc) (map[item.ID]bool, error) {
-	level, _ := c.LevelIn(doc.Scope) // on failure it is none
-	if level == authority.Admin {
+	if level, _ := c.LevelIn(doc.Scope); level >= authority.Write { // on failure it is none
 		return nil, nil
 	} else if held, _ := c.Node.Latest.Document(doc.Scope.Space, doc.Resource); held.Versions < 2 {
 		return nil, nil
@@ -71,16 +69,6 @@ func (c *Catalog) replacedVersions(doc vault.Doc) (map[item.ID]bool, error) {
 		return nil, err
 	}
 	replaced := withWordsOf(log, tips)
-	if isOwn := c.ownDevices(doc.Scope.Space); level >= authority.Write {
-		if isOwn(log[0].Author) && !log[0].AfterGap || slices.ContainsFunc(notes, func(n vault.Note) bool { return isOwn(n.Author) }) {
-			return nil, nil
-		}
-		for _, r := range log {
-			if isOwn(r.Author) || waitsForReview(r, current) {
-				delete(replaced, r.Version)
-			}
-		}
-	}
 	delete(replaced, current.Version)
 	return replaced, nil
 }
