@@ -14,7 +14,7 @@ import (
 
 func TestAnAdminsOfflineErasureWithdrawsAtOnceAndSparesHerNextPublication(t *testing.T) {
 	const story = "paper:tip.md"
-	for then, served := range map[string]string{"publishes": "From a clerk.", "does nothing": ""} {
+	for then, served := range map[string]string{"publishes": "From a clerk.", "does nothing": "", "misses a publication of the name": ""} {
 		testnet.RunVirtual(t, then, func(t *testing.T) {
 			n, ctx := paperIn(t), t.Context()
 			n.editor.Share(n.reporter, "paper", client.Admin)
@@ -32,6 +32,11 @@ func TestAnAdminsOfflineErasureWithdrawsAtOnceAndSparesHerNextPublication(t *tes
 					public = must(n.editor.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(story), Wait: client.Local}))(t)
 				}
 			})
+			if then == "misses a publication of the name" {
+				n.reporter.Start()
+				must(n.reporter.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(story), Version: named.Version, As: "other.md", Despite: true, Wait: client.Replicated}))(t)
+				n.reporter.Stop()
+			}
 			n.editor.Start()
 			time.Sleep(time.Minute)
 			n.serves(public.Link, served)
