@@ -16,6 +16,7 @@ import (
 	"harborline/internal/app/merging/redacted"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
 	"harborline/internal/content/phrases"
 	"harborline/internal/content/vault"
@@ -182,11 +183,13 @@ func (s *Service) erasedByOthers(doc vault.Doc) int {
 	return count
 }
 
-// lateEdits returns the versions that were made from an erased one beside the clean version, once the story is one text again.
+// lateEdits returns the versions that were made from an erased one beside the clean version, once the story is one text again or has been deleted.
 func (s *Service) lateEdits(story locate.Document, w Watch) map[item.ID]vault.Doc {
 	late := map[item.ID]vault.Doc{}
 	doc, _ := s.Node.Latest.Document(story.Scope.Space, story.Resource)
-	if len(doc.Heads) != 1 || len(doc.Unseen) == 0 && s.erasedByOthers(story.Doc()) <= w.ErasedByOthers || len(s.Vault.Crossed(story.Scope, story.Resource)) > 0 {
+	if len(doc.Unseen) == 0 && s.erasedByOthers(story.Doc()) <= w.ErasedByOthers {
+		return late
+	} else if unmerged := len(doc.Heads) != 1 || len(s.Vault.Crossed(story.Scope, story.Resource)) > 0; unmerged && !s.isDeleted(story) {
 		return late
 	}
 	history := ancestry.Of(&s.Node.Reader, story.Scope.Space, story.Resource)
@@ -196,6 +199,12 @@ func (s *Service) lateEdits(story locate.Document, w Watch) map[item.ID]vault.Do
 		}
 	}
 	return late
+}
+
+// isDeleted reports whether a story has ended by a deletion, so that no merge of its heads is to come.
+func (s *Service) isDeleted(story locate.Document) bool {
+	now, err := s.Vault.Stat(story.Scope, story.Resource, item.ID{})
+	return err == nil && now.Deleted && now.Action != document.MovedAway
 }
 
 // clearLateOf reads the words off some late versions, and clears them. Only a copy of a text that is known to have had them is
