@@ -25,7 +25,7 @@ func TestTwoCorrectionsOfANameAreBothMadeAndMarked(t *testing.T) {
 	})
 }
 
-func TestAClashHoldsNoStoryThatOnlySharesAPhraseWithIt(t *testing.T) {
+func TestARewordingBesideACorrectedDayHoldsNothing(t *testing.T) {
 	testnet.Virtual(t, func(t *testing.T) {
 		const story, other = "The board met in private on Tuesday and awarded the contract.\n", "The bishops met in private last year, and said nothing.\n"
 		c := colleaguesIn(t)

@@ -103,7 +103,7 @@ func TestAnEditThatCannotFollowAMoveIsShownToTheAdminsWhileItWaits(t *testing.T)
 
 func TestAWriterAtTheNewPlaceKeepsTheHistoryAfterALateEdit(t *testing.T) {
 	for _, route := range []string{"copy", "move"} {
-		for edit, text := range map[string]string{"cut": tipCut, "ordinary": tipNamed + "\nSoon.\n"} {
+		for edit, text := range map[string]string{"correction": strings.Replace(tipNamed, "spring", "autumn", 1), "addition": tipNamed + "\nSoon.\n"} {
 			testnet.RunVirtual(t, route+" "+edit, func(t *testing.T) {
 				const there = "wide:story.md"
 				c, ctx, yes := colleaguesIn(t), t.Context(), client.WriteOptions{Consent: client.Consent{Confirmed: true}}

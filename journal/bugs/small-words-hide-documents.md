@@ -16,6 +16,6 @@
 The filter alone did not pass the case: "private" does tell something, and nothing tells it from a handle such as "kim". The first fix wanted four words in a row before a word in small letters held another document. A checker, which was a model, showed that "We heard from kim on the phone" then got through, against a promise, and that was undone. So a clash that does keep "private" still holds a story with "met in private".
 `get` keeps the code `not_found`, which the API defines as absent or hidden, and the space stays "in sync". Otherwise one open question would fail every script that probes a path or waits for a space.
 
-**Tests.** `TestAClashSparesNoWordThatTellsNothing`, `TestOnlyAWordThatTellsSomethingIsPasted`, `TestAClashHoldsNoStoryThatOnlySharesAPhraseWithIt`, `TestAReaderIsToldOfTheDocumentsThatWaitForReview` and the browser's `TestAHeldStoryShowsInListsAndInItsWritersInbox`.
+**Tests.** `TestAClashSparesNoWordThatTellsNothing`, `TestOnlyAWordThatTellsSomethingIsPasted`, `TestARewordingBesideACorrectedDayHoldsNothing`, `TestAReaderIsToldOfTheDocumentsThatWaitForReview` and the browser's `TestAHeldStoryShowsInListsAndInItsWritersInbox`.
 
 **Cost.** `ls` makes one more request. The web app asks for questions after changes, for at most 2% of the time.

@@ -69,6 +69,15 @@ func TestAClashSparesNoWordThatTellsNothing(t *testing.T) {
 	}
 }
 
+func TestAPlainWordIsPastedWithItsNeighbours(t *testing.T) {
+	settings := SettingsOf([]string{"private", "kim"}, "The board met in private on Tuesday and left. The tip came from kim. We rang Robin at home.")
+	for _, text := range []string{"Note: the board met in private.", "Look. The tip came from kim. It may be wrong.", "Then some more came from kim."} {
+		if len(GainOf(text).Brings(settings)) == 0 {
+			t.Errorf("%q brings nothing", text)
+		}
+	}
+}
+
 func TestOnlyAWordThatTellsSomethingIsPasted(t *testing.T) {
 	const story = "The board met on Tuesday and left. The tip came from kim on Friday. We rang Robin at home."
 	settings := SettingsOf([]string{"and", "kim", "Robin"}, story)

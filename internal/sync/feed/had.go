@@ -71,16 +71,20 @@ func (h *Had) at(id item.ID) time.Time {
 // Has reports whether to leave out a queued copy.
 func (h *Had) Has(id item.ID) bool { return h.memory != nil && !h.at(id).IsZero() }
 
+// Lost notes that the reader lacks some items, whatever it was sent.
+func (h *Had) Lost(ids []item.ID) {
+	h.use()
+	for _, id := range ids {
+		delete(h.newer, id)
+		delete(h.older, id)
+	}
+}
+
 // Request returns those of some requested items that the reader lacks. The others' copies have crossed the request.
 func (h *Had) Request(now time.Time, ids []item.ID) []item.ID {
 	h.use()
 	h.fetch.Note(now)
-	return slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool {
-		if now.Sub(h.at(id)) < crossing {
-			return true
-		}
-		delete(h.newer, id)
-		delete(h.older, id)
-		return false
-	})
+	lacking := slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool { return now.Sub(h.at(id)) < crossing })
+	h.Lost(lacking)
+	return lacking
 }

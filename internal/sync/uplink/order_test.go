@@ -53,7 +53,7 @@ func TestSmallWritesShareTheUplinkOnlyWhileTheyAreBehind(t *testing.T) {
 		for range spaces {
 			waiting = append(waiting, Request{Class: Fellow, Flow: new(Flow), Bytes: 1000})
 		}
-		if got := shares(waiting); math.Abs(got[0]-(1-1.0/restShare)) > 0.02 || slices.Min(got) == 0 {
+		if got := shares(waiting); math.Abs(got[0]-(1-1.0/restShare)) > 0.02 || slices.Min(got) == 0 || 1-got[0]-got[1] < 0.2 {
 			t.Errorf("late writes, a backlog and the parents of %d spaces get %.3f", spaces, got)
 		}
 	}
