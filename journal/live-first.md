@@ -77,7 +77,7 @@ A relay's backlog also went back from 64 times a reader's weight to the earlier 
 | And the three quarters, and the weight of 8 | 547 (0) | 563 (0) | 5,753 (14) | 3,293 (1) |
 
 On seeds 3 and 6 the last row has 581 and 719 ms in the wave, and 1,033 and 4,632 in the heal. The last device has the heal's backlog after 23.4 to 25.5 s, against 21.7 to 25.6 at the start.
-Each row has that moment's other changes too. These mends had yet to run on real machines when this was written.
+Each row has that moment's other changes too. [On real machines](quarter-network.md) the heal's median then fell to 379 ms, and its p99 to 33 s.
 
 ## What failed
 

@@ -4,13 +4,14 @@ The IDs are those of the list that models made of 0.7.0 with the first of 0.8.0'
 
 | Section | Fixed | Fixed in part | Fixed before the list was checked |
 |---|---|---|---|
-| Access | A1-A7, A9, A23 (no Go test) | A8: only where there is a list of members | |
-| Saved work | W1, W2 | | |
-| Teams | T1-T19, T24-T27, T32, T33 | T23, T31, T34 | T21, T22, T28, T29, by their tests |
-| Redaction | R2-R7, R19, R20 | R1, R8, R9, R15 | R10, R11, R16, by their tests |
+| Access | A1-A7, A9, A23 (no Go test) | A8: only where there is a list of members. A10 | |
+| Saved work | W1, W2 | W4: not if a witness restarts | |
+| Teams | T1-T19, T24-T27, T32, T33 | T20, T23, T31, T34 | T21, T22, T28, T29, by their tests |
+| Redaction | R2-R7, R9, R19, R20 | R1, R8, R12, R14, R15, R17 | R10, R11, R16, by their tests |
 | Merging | M1-M6 | M7, M9 | |
 | Folders | F1-F6, F8 | | |
 | Views | V1-V3 | V4, V5 | |
+| Load | L4, L6 | L1, L2, L5, L7 | |
 | CI | C1 | C2, C3, C4 | |
 
 ## Leads for the open ones

@@ -39,7 +39,7 @@ A reader that trailed already said so, and `status` already counted missing blob
 ## The design
 
 - **Newest first.** A version that has waited 5 s in a feed goes as a listing, unless it is in the feed's last 80 KiB. The reader pulls its blobs as a backlog, which goes newest first. Blobs that it needs soon take turns with a feed that is 3 s late.
-- **Once.** A sender remembers what each reader has had, drops queued copies of that, and ignores a request that comes within 600 ms of the copy. A host passes a `Skip` on to the reader's relay, as `Unforward`. The gate's rule for devices stays.
+- **Once.** A sender remembers what each reader has had, drops queued copies of that, and ignores a request that comes within 600 ms of the copy, [unless it is a first urgent one](bugs/request-taken-for-crossed.md). A host passes a `Skip` on to the reader's relay, as `Unforward`. The gate's rule for devices stays.
 - **By any uplink with room.** Readers that have been fetching for 3 s change places with those of a carrier that has nothing to send, so the tree keeps its shape. A host with room answers a few of them itself.
 
 ## What each gains
@@ -97,4 +97,4 @@ An earlier build with only some of the changes failed `no-centre` 12 times in 26
 - 5 to 10% of the bytes are still second copies, and 16% in `full-uplinks.json`. Most come from changes of carrier, and from a reader that asks its standby.
 - Readers change places only among the carriers that their host already uses.
 - The brake still cannot hold a crowd.
-- The quarter network was not run at 1.5 times or at twice the rate with these changes.
+- [The quarter network](quarter-network.md#past-the-peak-rate) still fails two checks at 1.5 times the rate, and three at twice.
