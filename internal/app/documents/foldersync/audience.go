@@ -352,7 +352,7 @@ func (f *folder) traceFolders(batch []*upload) {
 		for _, r := range f.index.records[tracked] {
 			for _, u := range bySum[r.Sum] {
 				delete(found, u)
-				u.original = original{}
+				u.noteTwin(r)
 			}
 		}
 	}

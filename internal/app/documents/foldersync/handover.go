@@ -67,18 +67,27 @@ type original struct {
 	scope vault.Scope
 }
 
+// likeness says how likely it is that an upload comes from the file of a record which matches it.
+func (u *upload) likeness(r *record) (points int) {
+	for _, sign := range []bool{r.trace() == traceOf(u.id, u.stamp, u.name), r.Kind != departed, path.Base(r.Name) == path.Base(u.name)} {
+		if points *= 2; sign {
+			points++
+		}
+	}
+	return points
+}
+
 // noteOriginal keeps the likeliest of the records that match an upload.
 func (u *upload) noteOriginal(other original) {
-	likeness := func(r *record) (points int) {
-		for _, sign := range []bool{r.trace() == traceOf(u.id, u.stamp, u.name), r.Kind != departed, path.Base(r.Name) == path.Base(u.name)} {
-			if points *= 2; sign {
-				points++
-			}
-		}
-		return points
-	}
-	if u.original.record == nil || cmp.Or(likeness(other.record)-likeness(u.original.record), cmp.Compare(u.original.Name, other.Name)) > 0 {
+	if u.original.record == nil || cmp.Or(u.likeness(other.record)-u.likeness(u.original.record), cmp.Compare(u.original.Name, other.Name)) > 0 {
 		u.original = other
+	}
+}
+
+// noteTwin takes an upload for a copy of a file in its own folder, unless its original is likelier.
+func (u *upload) noteTwin(own *record) {
+	if u.original.record != nil && u.likeness(own) >= u.likeness(u.original.record) {
+		u.original = original{}
 	}
 }
 

@@ -2,6 +2,7 @@ package foldersync_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -280,12 +281,21 @@ func converge(ok func(files) bool, desks ...*desk) (agreed files) {
 				agreed = got
 			}
 			if !isAtRest(status) || status.Unsaved > 0 || !maps.Equal(got, agreed) || !ok(got) || len(desks) > 1 && status.State != client.FolderInSync {
-				return fmt.Errorf("%s has %.60q, the first %.60q: %+v", d.Self.Name, got, agreed, status)
+				return describeAll(desks)
 			}
 		}
 		return nil
 	})
 	return agreed
+}
+
+// describeAll tells of every folder, since the one that lacks a file is seldom the one that knows why.
+func describeAll(desks []*desk) (all error) {
+	for _, d := range desks {
+		got, _ := readTree(d.dir)
+		all = errors.Join(all, fmt.Errorf("%s has %.60q: %+v", d.Self.Name, got, d.status()))
+	}
+	return all
 }
 
 func settle(want files, desks ...*desk) {

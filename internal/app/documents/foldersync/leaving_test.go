@@ -158,6 +158,53 @@ func TestEditsThatAreMadeWhileDraggedFilesWaitFollowEachItsOwn(t *testing.T) {
 	settle(files{"a.md": storyText, "b.md": edited, "c.md": storyText}, second)
 }
 
+func TestADraggedFileKeepsItsDocumentThoughTheOtherFolderHasItsBytesAlready(t *testing.T) {
+	for how, c := range map[string]struct {
+		drag func(from, to *desk)
+		name string
+	}{
+		"dragged":             {func(from, to *desk) { from.drag("story.md", to) }, "story.md"},
+		"dragged and renamed": {func(from, to *desk) { check(from.t, os.Rename(from.path("story.md"), to.path("new.md"))) }, "new.md"},
+		"copied":              {func(from, to *desk) { to.save(files{"story.md": storyText}); from.remove("story.md") }, "story.md"},
+	} {
+		t.Run(how, func(t *testing.T) {
+			const edited = "It rained.\n\nShips left.\n"
+			n, ann, bob, second := withSecond(t, files{"twin.md": storyText, "story.md": storyText}, false)
+			twin := ann.stat("twin.md").Resource
+			ann.drag("twin.md", second)
+			ann.awaitEnd(twin, client.MovedAway)
+			settle(files{"story.md": storyText}, ann, bob)
+			settle(files{"twin.md": storyText}, second)
+			n.apart(map[*desk]func(*desk){bob: saving(files{"story.md": edited}), ann: func(d *desk) {
+				c.drag(d, second)
+				d.Start()
+				second.awaitUnsaved(1)
+				d.awaitLeaving("story.md")
+				d.Stop()
+			}})
+			settle(files{}, ann, bob)
+			settle(files{"twin.md": storyText, c.name: edited}, second)
+		})
+	}
+}
+
+func TestACopyWithinAFolderIsNoDragOfAnotherFoldersFileWithItsBytes(t *testing.T) {
+	_, ann, bob, second := withSecond(t, files{}, true)
+	second.save(files{"form.md": storyText})
+	ann.AwaitText("news/second:form.md", storyText)
+	settle(files{"form.md": storyText}, second)
+	ann.save(files{"story.md": storyText})
+	settle(files{"story.md": storyText}, ann, bob)
+	story := ann.stat("story.md").Resource
+	second.save(files{"copy.md": storyText})
+	ann.AwaitText("news/second:copy.md", storyText)
+	ann.remove("story.md")
+	settle(files{}, ann, bob)
+	if log := must(ann.Log(t.Context(), client.Doc{Scope: "news", Resource: story})); slices.ContainsFunc(log, func(v client.Version) bool { return v.Action == client.MovedAway }) {
+		t.Errorf("the deletion was taken for a move: %+v", log)
+	}
+}
+
 func TestAFileThatReachesANarrowerFolderJustAfterItsDeletionHasMoved(t *testing.T) {
 	_, ann, bob, second := withSecond(t, files{"story.md": storyText}, false)
 	story := ann.stat("story.md").Resource

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -87,21 +88,46 @@ func TestAFileThatIsOpenedInTheLastInstantIsPutBack(t *testing.T) {
 
 func TestADatabaseTravelsWithoutItsJournalAndOnlyWhenWhole(t *testing.T) {
 	const header, log = "SQLite format 3\x00", "\x37\x7f\x06\x82"
-	_, ann, bob := pair(t, files{"tips.db": header + "1", "History": header + "1", "travel": "a", "travel-journal": "b"})
-	bob.save(files{"tips.db-wal": log, "tips.db-shm": "index", "History-wal": log})
-	bob.save(files{"tips.db": header + "half"})
-	ann.save(files{"History": header + "Ann's"})
-	ann.Write("news:tips.db-journal", "sent by an earlier release", client.Saved)
-	bob.awaitProblem(client.ProblemInUse, "tips.db")
-	bob.awaitProblem(client.ProblemInUse, "History")
-	ann.wantVersions("tips.db", 1)
-
-	bob.save(files{"tips.db": header + "whole"})
-	for _, name := range []string{"tips.db-wal", "tips.db-shm", "History-wal"} {
-		bob.remove(name)
+	closeTips := func(d *desk) {
+		d.remove("tips.db-wal")
+		d.remove("tips.db-shm")
 	}
-	settle(files{"tips.db": header + "whole", "History": header + "Ann's", "travel": "a", "travel-journal": "b"}, ann, bob)
-	ann.wantDocuments("tips.db", "History", "travel", "travel-journal", "tips.db-journal")
+	for order, closeBoth := range map[string]func(ann, bob *desk){
+		"the changed one closes first": func(ann, bob *desk) {
+			closeTips(bob)
+			ann.awaitFile("tips.db", header+"whole")
+			bob.awaitFile("History", header+"1")
+			bob.remove("History-wal")
+		},
+		// Once a colleague's has replaced one file that cannot be compared, the user is asked about others of its kind.
+		"the colleague's closes first": func(_, bob *desk) {
+			bob.remove("History-wal")
+			bob.awaitFile("History", header+"Ann's")
+			bob.awaitFolder("the download to be noted", func(f client.Folder) bool {
+				return !slices.ContainsFunc(f.Problems, func(p client.FolderProblem) bool { return p.Path == "History" })
+			})
+			bob.wantVersions("tips.db", 1)
+			closeTips(bob)
+			bob.awaitProblem(client.ProblemHeld, "tips.db")
+			bob.allow("tips.db")
+		},
+	} {
+		t.Run(order, func(t *testing.T) {
+			_, ann, bob := pair(t, files{"tips.db": header + "1", "History": header + "1", "travel": "a", "travel-journal": "b"})
+			bob.save(files{"tips.db-wal": log, "tips.db-shm": "index", "History-wal": log})
+			bob.save(files{"tips.db": header + "half"})
+			ann.save(files{"History": header + "Ann's"})
+			ann.Write("news:tips.db-journal", "sent by an earlier release", client.Saved)
+			bob.awaitProblem(client.ProblemInUse, "tips.db")
+			bob.awaitProblem(client.ProblemInUse, "History")
+			ann.wantVersions("tips.db", 1)
+
+			bob.save(files{"tips.db": header + "whole"})
+			closeBoth(ann, bob)
+			settle(files{"tips.db": header + "whole", "History": header + "Ann's", "travel": "a", "travel-journal": "b"}, ann, bob)
+			ann.wantDocuments("tips.db", "History", "travel", "travel-journal", "tips.db-journal")
+		})
+	}
 }
 
 func TestASaveThatAFullDiskCutShortIsNotSent(t *testing.T) {
