@@ -13,6 +13,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A host proves itself at every start](proof.md) | A rolled-back disk undoes no removal. Three hosts pause 5 to 10 times as long, and a lone host waits for the admins |
 | [Which faults of hosts need a person](waits-for-a-person.md) | A pact that expires was built for a power cut while one of three hosts is gone. It leaked, and was undone. Each wait that is left has a twin history in which going on would leak |
 | [What became of the bugs that were listed for 0.8.0](outcomes-of-0.8.0.md) | Which are fixed, leads for the others, and what the fixes broke |
+| [Promises that gained a condition](weakened-promises.md) | Which were restored, which cannot hold, and what the rest would take |
 | [Trying to refute the limits](limits-tried.md) | What a second model tried against each limit of the design, the two that are choices, and designs for those that it refuted |
 | [What is signed after a removal is void, by the hosts' votes](late-cuts.md) | No wrong verdict in about 58,600 states of a model, where every simpler rule had some |
 | [Dated receipts order a write and its author's removal](dated-receipts.md) | None of 1,089 saved writes set aside in the simulation, against 63 of 909 |

@@ -24,8 +24,7 @@ Each place was read as a bug, and kept only if no design could close it. Those t
 
 ## Why some promises end where they do
 
-- **A removed writer's edit** is shown by a cut-off host until its lease ends, since that cannot have heard of the removal. It is set aside afterwards, unless a colleague there has edited on top of it.
-  Their saved write must stay, and its bytes are the same whether they adopted that text or overlooked it.
+- **A removed writer's edit** is shown by a cut-off host until its lease ends, since that cannot have heard of the removal. It is set aside afterwards, and a colleague's edit on top of it is [made again without it](bugs/late-edit-counts-under-a-colleagues.md).
 - **A late edit can pass for an early one** if its saver's clock began to run slow while cut off, the saver is out of reach when the hosts judge, and the author lies about the time to match.
   It gains only what that clock lost. The hosts see the very receipt and claim of a write that was saved in time, which must stay.
 
