@@ -34,7 +34,7 @@ import (
 )
 
 // folder syncs one directory, from one goroutine. Others use only its inbox,
-// its status, what is incoming, and its index under the lock.
+// its status, what is incoming or half sent, and its index under the lock.
 type folder struct {
 	*Manager
 	setting
@@ -46,6 +46,8 @@ type folder struct {
 	status   atomic.Pointer[schema.Folder]
 	// shown has, by key, the question about each held file that the user was last given.
 	shown sync.Map
+	// halfSent has the new documents that are yet to get the version of [folder.saveAgain].
+	halfSent sync.Map
 	// incoming is nil until the first pass has ended.
 	incoming atomic.Pointer[incoming]
 

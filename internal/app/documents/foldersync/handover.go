@@ -2,6 +2,7 @@ package foldersync
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"path"
 	"time"
@@ -89,6 +90,19 @@ func (u *upload) noteTwin(own *record) {
 	if u.original.record != nil && u.likeness(own) >= u.likeness(u.original.record) {
 		u.original = original{}
 	}
+}
+
+// wasEditedOnItsWay reports whether a file from another folder has an edit that its document there lacks.
+func (u *upload) wasEditedOnItsWay() bool { return u.original.record != nil && u.original.Sum != u.sum }
+
+// saveAgain repeats the first version of such a file as a save. Otherwise it would pass for a mere copy, which goes unasked if the move
+// turns out to have crossed a removal. The document cannot begin with the text before the edit, since that may have taken a name out.
+func (f *folder) saveAgain(ctx context.Context, first vault.Entry) vault.Entry {
+	w := vault.Write{Resource: first.Resource, Parents: []item.ID{first.Version}, Time: first.Time, MayDuplicate: true}
+	if saved, err := f.vault().Amend(context.WithoutCancel(ctx), f.scope, w); err == nil {
+		return saved
+	}
+	return first // The document has begun all the same, and to send the file again would double it.
 }
 
 // arrival is the document that another folder's file has gone into.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -37,19 +36,19 @@ func TestMovingAParagraphWhileStoppedNeverUndoesItsRedaction(t *testing.T) {
 	}
 }
 
-// crashOnceThat stops a peer at its folder's first sync after something has happened, so that the index is not told of it.
+// crashOnceThat stops a peer at its folder's first sync or commit after something has happened, so that the index is not told of it.
 func (d *desk) crashOnceThat(happened func() bool, cause func()) {
-	var once sync.Once
-	crashed := make(chan struct{})
+	d.t.Helper()
+	var crashed atomic.Bool
 	d.onIO(func(op foldersync.Op, _ string) error {
-		if op != foldersync.OpSync || !happened() {
+		if op != foldersync.OpSync && op != foldersync.OpRecord || !happened() {
 			return nil
 		}
-		once.Do(func() { close(crashed) })
+		crashed.Store(true)
 		return errors.New("the power has failed")
 	})
 	cause()
-	<-crashed
+	d.awaitFolder("the crash", func(client.Folder) bool { return crashed.Load() })
 	d.Stop()
 	d.onIO(nil)
 }

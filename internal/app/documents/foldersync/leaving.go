@@ -140,6 +140,9 @@ func (f *folder) moveOf(resource item.ResourceID, seen item.ID, others []*folder
 			continue
 		}
 		history := other.node().Reader.History(other.scope.Space, a.Resource)
+		if _, half := other.halfSent.Load(a.Resource); half { // after the history, which it is set before
+			continue
+		}
 		now, err := other.vault().Stat(other.scope, a.Resource, item.ID{})
 		if err == nil && !now.Deleted && len(history) > 0 && !f.moves().IsLeaving(resource) && f.CheckNew(f.scope) == nil &&
 			(f.Guard.Gain(other.scope, f.scope).Any() || !f.Guard.Gain(f.scope, other.scope).Any()) {

@@ -277,6 +277,11 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	if w.New && u.original.record != nil { // Whoever erases it may not see the other folder's scope, and must be told of it.
 		w.Action = document.MovedHere
 	}
+	if w.New && u.wasEditedOnItsWay() {
+		resource := item.AnchorOf(f.scope.Space, f.scope.ID).Resource(u.seed)
+		f.halfSent.Store(resource, nil)
+		defer f.halfSent.Delete(resource)
+	}
 
 	var entry vault.Entry
 	switch now, replaced := f.replacement(u); {
@@ -298,6 +303,9 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 			}
 			return err
 		})
+	}
+	if err == nil && w.New && u.wasEditedOnItsWay() {
+		entry = f.saveAgain(in.disk.ctx, entry)
 	}
 	entry.Blobs = nil
 	u.resource, u.version, u.wrote = entry.Resource, entry.Version, &entry

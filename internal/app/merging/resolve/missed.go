@@ -335,8 +335,9 @@ func (j *joiner) missedBy(m Missed, first item.ID) (_ Missed, err error) {
 			return m, err
 		}
 		m.sources = append(slices.Clip(m.sources), before)
+		wasBase := len(began.Parents) == 0 && m.erased && !j.beganEdited(j.ctx, vault.Doc{Scope: j.scope, Resource: j.resource})
 		for _, after := range m.unbased {
-			lacks, wasBase := merge.CutsOf(before, after, false), len(began.Parents) == 0 && m.erased
+			lacks := merge.CutsOf(before, after, false)
 			if lacks.Spare(m.kept); !merge.IsAnotherText(before, after) && (wasBase || lacks.ExposureIn(before) != merge.NoName) {
 				m.cuts.Add(lacks)
 				m.unblanked = m.unblanked || !wasBase

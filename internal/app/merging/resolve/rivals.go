@@ -9,6 +9,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // A document moves to one place. Of several moves that were made apart, the one that is its current version stands.
@@ -52,7 +53,7 @@ func (s Settler) GiveWay(ctx context.Context, lost, stands vault.Entry) error {
 	var err error
 	switch {
 	case s.hasAttachments(ours):
-	case ours == began && !first.AfterGap:
+	case ours == began && !first.AfterGap && !s.beganEdited(ctx, ours):
 		_, err = s.Vault.Supersede(ctx, ours.Scope, ours.Resource, []item.ID{first.ID}, stands.Successor)
 		return errors.Join(err, s.Follow(ctx, ours.Scope, ours.Resource, func(vault.Entry) bool { return true }))
 	case s.SameBytes(ctx, taken, there):
@@ -60,6 +61,22 @@ func (s Settler) GiveWay(ctx context.Context, lost, stands vault.Entry) error {
 		return err
 	}
 	return s.holdRival(ctx, taken, there, stands)
+}
+
+// beganEdited reports whether a copy's first version has an edit of its own. A synced folder says so by repeating it as a save.
+func (s Settler) beganEdited(ctx context.Context, copied vault.Doc) bool {
+	history := s.Node.Reader.History(copied.Scope.Space, copied.Resource)
+	if len(history) < 2 {
+		return false
+	}
+	first, err := s.Vault.Stat(copied.Scope, copied.Resource, history[0].ID)
+	return err == nil && slices.ContainsFunc(history[1:], func(r replicate.Revision) bool {
+		if r.Author != first.Author || !slices.Equal(r.Parents, []item.ID{first.Version}) {
+			return false
+		}
+		next, err := s.Vault.Stat(copied.Scope, copied.Resource, r.ID)
+		return err == nil && next.Action == document.Saved && !next.Deleted && s.SameBytes(ctx, first, next)
+	})
 }
 
 // uncoverEdits has the edits that only a lost move took along follow the move that stands.
@@ -112,7 +129,7 @@ func (s Settler) passDeletion(ctx context.Context, deletion, lost, stands vault.
 	return err
 }
 
-// holdRival is for a copy whose changes cannot follow: it has been moved on or replaced, has lost its first version, or has comments,
+// holdRival is for a copy whose changes cannot follow: it has been moved on or replaced, has lost its first version, began with an edit, or has comments,
 // guests or a public copy. It waits for review, and the move that stands loses what the copy has lost of the text that was taken.
 func (s Settler) holdRival(ctx context.Context, taken, there, stands vault.Entry) error {
 	if reviewed, err := s.wasReviewed(vault.Doc{Scope: there.Scope, Resource: there.Resource}); reviewed || err != nil {
