@@ -183,19 +183,26 @@ func (f *folder) start(ctx context.Context) {
 	go f.run()
 }
 
-func (f *folder) close() error {
-	if f.stop != nil {
+// halt ends the work of some folders. Until then they must stay listed: one that saw no neighbours would take a drag for a deletion.
+func halt(folders ...*folder) {
+	started := slices.DeleteFunc(slices.Clone(folders), func(f *folder) bool { return f.stop == nil })
+	for _, f := range started {
 		f.stop()
+	}
+	for _, f := range started {
 		<-f.done
 	}
-	return f.index.log.Close()
 }
+
+// close is for a folder that is not running.
+func (f *folder) close() error { return f.index.log.Close() }
 
 // Close stops the folders.
 func (m *Manager) Close() (err error) {
 	m.changing.Lock()
 	defer m.changing.Unlock()
 	m.ctx = nil
+	halt(m.siblings()...)
 	for _, f := range *m.folders.Swap(new([]*folder)) {
 		err = errors.Join(err, f.close())
 	}
@@ -393,6 +400,7 @@ func (m *Manager) Remove(dir string) error {
 		return err
 	}
 	if f != nil {
+		halt(f)
 		m.folders.Store(new(slices.DeleteFunc(slices.Clone(m.siblings()), func(other *folder) bool { return other == f })))
 		_ = f.close() // its index is about to go
 		f.node().Budget.KeepScope(f.scope.Space, f.scope.ID, slices.ContainsFunc(m.siblings(), func(other *folder) bool { return other.scope == f.scope }))
