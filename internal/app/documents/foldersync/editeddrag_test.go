@@ -9,8 +9,8 @@ import (
 	"harborline/tools/testnet"
 )
 
-func (d *desk) redact(name string) {
-	req := client.RedactRequest{Doc: testnet.Doc("news:story.md"), Words: []string{name}, DryRun: true}
+func (d *desk) redact(doc client.Doc, name string) {
+	req := client.RedactRequest{Doc: doc, Words: []string{name}, DryRun: true}
 	req.Shown, req.DryRun = must(d.Redact(d.t.Context(), req)).Shown, false
 	must(d.Redact(d.t.Context(), req))
 }
@@ -32,7 +32,7 @@ func TestAnEditThatIsFirstSeenAfterADragOutlastsWhatTheDragCrosses(t *testing.T)
 	saved := client.WriteOptions{Wait: client.Saved}
 	for name, his := range map[string]func(*desk){
 		"a deletion":  func(bob *desk) { must(bob.Remove(bob.t.Context(), testnet.Doc("news:story.md"), saved)) },
-		"a redaction": func(bob *desk) { bob.redact("Marabel") },
+		"a redaction": func(bob *desk) { bob.redact(testnet.Doc("news:story.md"), "Marabel") },
 		"a move": func(bob *desk) {
 			must(bob.CreateGroup(bob.t.Context(), "news/third"))
 			must(bob.Move(bob.t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/third:story.md"), saved))

@@ -53,6 +53,7 @@ func (f *folder) question(batch []*upload) {
 	}
 	erasedAt := f.erasedByLength(batch)
 	synced := sync.OnceValue(func() set[sum] { return f.index.syncedAmong(batch) })
+	names := sync.OnceValue(f.findFormerNames)
 	each(f.disk, batch, false, func(u *upload, in dir, base string) (err error) {
 		file := f.fileOf(u, in, base, &err)
 		if u.asked == nil && u.was != nil {
@@ -60,6 +61,9 @@ func (f *folder) question(batch []*upload) {
 		}
 		if u.asked == nil {
 			u.asked = f.askOfOthers(u, file, lately, synced)
+		}
+		if u.asked == nil && u.was == nil {
+			u.asked = f.askOfName(u, file, names())
 		}
 		if u.asked == nil {
 			if q := f.askOfGone(u, file, maxComparisons/len(batch)); q != nil && !synced().has(u.sum) {
@@ -181,17 +185,25 @@ func (f *folder) askOfOriginal(of original, file *revival.File) *revival.Questio
 
 // wasRenamedFrom reports whether another device has given a departed file's document another name than this, which it had.
 func (f *folder) wasRenamedFrom(r *record, name string) bool {
-	doc := f.catalog.docs[r.Resource]
-	if doc == nil || doc.path == name || r.Name != path.Base(name) {
+	if r.Name != path.Base(name) {
 		return false
 	}
-	log, err := f.vault().Log(f.scope, r.Resource)
+	next, err := f.renamingFrom(r.Resource, name)
+	return err != nil || next != nil && (next.Author != f.device() || next.Action == document.Renamed)
+}
+
+// renamingFrom returns the version with which a listed document has left a name, or nil.
+func (f *folder) renamingFrom(resource item.ResourceID, name string) (*vault.Revision, error) {
+	if doc := f.catalog.docs[resource]; doc == nil || doc.path == name {
+		return nil, nil
+	}
+	log, err := f.vault().Log(f.scope, resource)
 	for i := len(log) - 1; i > 0; i-- {
 		if log[i-1].Path == name {
-			return log[i].Author != f.device() || log[i].Action == document.Renamed
+			return &log[i], nil
 		}
 	}
-	return err != nil
+	return nil, err
 }
 
 // deletedHere reports whether this device deleted a document. Its user may take the file out of the trash again.
