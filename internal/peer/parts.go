@@ -334,7 +334,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Redacting = redacting.Service{
 		Node: p.node, Vault: p.vault, Table: kept.redactions, Watches: kept.redacted, Due: await.NewBell(),
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Settler: p.Documents.Settler(), Publishing: p.Publishing, Comments: p.Comments,
-		Guests: p.Guests, Erasing: p.Erasing, Search: p.Search, Aliases: p.aliasesRedacting,
+		Guests: p.Guests, Erasing: p.Erasing, Search: p.Search, Identities: p.identitiesRedacting,
 	}
 	*p.Retention = retention.Service{
 		Node: p.node, Vault: p.vault,

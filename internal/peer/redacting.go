@@ -2,9 +2,9 @@ package peer
 
 import "harborline/internal/app/documents/redacting"
 
-// aliasesRedacting returns the redacting service of each of this person's aliases.
-func (p *Peer) aliasesRedacting() (services []*redacting.Service) {
-	for _, q := range p.everyday().Aliases.running() {
+// identitiesRedacting returns the redacting service of each of this person's identities.
+func (p *Peer) identitiesRedacting() (services []*redacting.Service) {
+	for _, q := range p.everyday().Identities() {
 		services = append(services, q.Redacting)
 	}
 	return services

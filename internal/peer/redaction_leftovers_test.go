@@ -30,6 +30,16 @@ func TestARedactedStoryIsCopiedWithinItsSpaceUnasked(t *testing.T) {
 	})
 }
 
+// staysIn returns the paths in a scope that a redaction names and leaves as they are.
+func staysIn(scope string, r client.Redaction) (paths []string) {
+	for _, p := range r.Places {
+		if p.ScopePath == scope && p.Fate == client.FateStays {
+			paths = append(paths, p.Path)
+		}
+	}
+	return paths
+}
+
 func TestRedactNamesWhatAMoveLeftInASourcesSpace(t *testing.T) {
 	testnet.Virtual(t, func(t *testing.T) {
 		ana := testnet.Device(t, "Ana", testnet.Community(t, 3)...)
@@ -40,20 +50,32 @@ func TestRedactNamesWhatAMoveLeftInASourcesSpace(t *testing.T) {
 			ana.AwaitText("tips:"+path, text)
 			must(ana.Move(t.Context(), testnet.Doc("tips:"+path), testnet.Doc("paper:"+path), confirmed))(t)
 		}
-		inTips := func(r client.Redaction) (paths []string) {
-			for _, p := range r.Places {
-				if p.ScopePath == "tips" && p.Fate == client.FateStays {
-					paths = append(paths, p.Path)
-				}
-			}
-			return paths
-		}
 		preview, done := redactWords(t, ana, "paper:named.md", sourceName)
-		if want := []string{"named.md"}; !slices.Equal(inTips(preview), want) || !slices.Equal(inTips(done), want) {
+		if want := []string{"named.md"}; !slices.Equal(staysIn("tips", preview), want) || !slices.Equal(staysIn("tips", done), want) {
 			t.Errorf("it lists %+v, and then %+v", preview.Places, done.Places)
 		}
 		redactWords(t, ana, "tips:named.md", sourceName)
 		if left := must(ana.Redact(t.Context(), client.RedactRequest{Doc: testnet.Doc("paper:named.md"), Words: []string{sourceName}, DryRun: true}))(t); len(left.Places) > 0 {
+			t.Errorf("once that is redacted too, it lists %+v", left.Places)
+		}
+	})
+}
+
+func TestRedactNamesWhatAMoveIntoASourcesSpaceLeftBehind(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		ana := testnet.Device(t, "Ana", testnet.Community(t, 3)...)
+		must(ana.CreateSpace(t.Context(), client.SpaceRequest{Name: "paper"}))(t)
+		admitSource(t, ana, "tips")
+		for path, text := range map[string]string{"named.md": "I am " + sourceName + ".\n", "other.md": "I keep the books.\n"} {
+			ana.Write("paper:"+path, text, client.Saved)
+			must(ana.Move(t.Context(), testnet.Doc("paper:"+path), testnet.Doc("tips:"+path), confirmed))(t)
+		}
+		preview, done := redactWords(t, ana, "tips:named.md", sourceName)
+		if want := []string{"named.md"}; !slices.Equal(staysIn("paper", preview), want) || !slices.Equal(staysIn("paper", done), want) {
+			t.Errorf("it lists %+v, and then %+v", preview.Places, done.Places)
+		}
+		redactWords(t, ana, "paper:named.md", sourceName)
+		if left := must(ana.Redact(t.Context(), client.RedactRequest{Doc: testnet.Doc("tips:named.md"), Words: []string{sourceName}, DryRun: true}))(t); len(left.Places) > 0 {
 			t.Errorf("once that is redacted too, it lists %+v", left.Places)
 		}
 	})

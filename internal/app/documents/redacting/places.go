@@ -52,7 +52,7 @@ const (
 	whyRecalled       reason = "it comes down when an admin's device is next online"
 	whyRemote         reason = "that is a public copy in a space that you are not in, where an admin has to redact it"
 	whyUnrelated      reason = "it was not made from this story; redact it by itself"
-	whyWithSource     reason = "it was deleted from a source's space, as by a move, and nothing ties it to this story; redact it by itself"
+	whyWithSource     reason = "it was deleted, as by a move to or from a source's space, and nothing ties it to this story; redact it by itself"
 	whyUnnamed        reason = "you did not name that part by itself"
 	whyLate           reason = "that came meanwhile, or could not be finished; redact again"
 )

@@ -51,8 +51,8 @@ type Service struct {
 	Guests     *guests.Service
 	Erasing    *erasing.Service
 	Search     func(context.Context, schema.SearchRequest) (schema.SearchResult, error)
-	// Aliases returns the services of the identities under which this person meets sources.
-	Aliases func() []*Service
+	// Identities returns the services of this person's everyday identity, and of those under which they meet sources.
+	Identities func() []*Service
 
 	// turn lets one redaction be carried out at a time.
 	turn await.Locks[struct{}]
@@ -236,7 +236,7 @@ func (s *survey) others(preview bool) (list []schema.RedactionPlace) {
 			})
 		}
 	}
-	left, unread := s.leftWithSources(preview)
+	left, unread := s.leftUnderOtherIdentities(preview)
 	list = append(list, left...)
 	if more := found.Total - len(found.Hits) + found.Unread + unread; more > 0 || err != nil {
 		list = append(list, schema.RedactionPlace{

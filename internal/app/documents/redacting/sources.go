@@ -11,19 +11,19 @@ import (
 	"harborline/schema"
 )
 
-// A move out of a source's space leaves a deleted document there, and nothing may tie that to the story. No search finds it either.
+// A move to or from a source's space leaves a deleted document under another identity, and nothing may tie that to the story. No search finds it either.
 // So each that this device has deleted there is read, and named if it has the words. It is not changed, since it may be another text.
 
-// leftWithSources lists those documents, and counts the ones that it could not read in time.
-func (s *survey) leftWithSources(preview bool) (list []schema.RedactionPlace, unread int) {
+// leftUnderOtherIdentities lists those documents, and counts the ones that it could not read in time.
+func (s *survey) leftUnderOtherIdentities(preview bool) (list []schema.RedactionPlace, unread int) {
 	ctx, cancel := context.WithTimeout(s.ctx, searchWait)
 	defer cancel()
-	for _, alias := range s.Aliases() {
-		if alias == s.Service {
+	for _, other := range s.Identities() {
+		if other == s.Service {
 			continue
 		}
-		there := &survey{Service: alias, ctx: ctx, words: s.words}
-		ends, failed := alias.ownDeletions()
+		there := &survey{Service: other, ctx: ctx, words: s.words}
+		ends, failed := there.ownDeletions()
 		unread += failed
 		for _, end := range ends {
 			at := locate.Document{Scope: end.Scope, Resource: end.Resource}
@@ -38,13 +38,15 @@ func (s *survey) leftWithSources(preview bool) (list []schema.RedactionPlace, un
 	return list, unread
 }
 
-// ownDeletions returns the deletions by this device that are their documents' current versions, the latest first. It counts the documents that it cannot read.
-func (s *Service) ownDeletions() (ends []vault.Entry, unread int) {
+// ownDeletions returns the deletions by this device that are their documents' current versions, the latest first. It counts the documents that it cannot read in time.
+func (s *survey) ownDeletions() (ends []vault.Entry, unread int) {
 	for _, space := range s.Node.Spaces() {
 		for _, id := range s.Catalog.ReadableScopes(space) {
 			in := vault.Scope{Space: space, ID: id}
 			for _, doc := range s.Node.Latest.Documents(space, id) {
-				if end, err := s.Vault.Stat(in, doc.Resource, item.ID{}); vault.Unknown(err) {
+				if s.ctx.Err() != nil {
+					unread++
+				} else if end, err := s.Vault.Stat(in, doc.Resource, item.ID{}); vault.Unknown(err) {
 					unread++
 				} else if err == nil && end.Deleted && end.Author == s.Catalog.Device.ID() {
 					ends = append(ends, end)
