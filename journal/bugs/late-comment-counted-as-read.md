@@ -14,4 +14,4 @@ The first build lost a read comment that had the same date as an unread one. It 
 
 **Tests.** `TestAnOldCommentThatComesLateIsUnreadHoweverManyHaveBeenRead` and `TestJustWhatWasReadCountsAsReadHoweverLateItCame`.
 
-**Cost.** One pass over the survey for each fold. A person's device of an earlier release does not know runs, and shows what they cover as unread. The floor remains for more than 500 runs, each of one device in one scope, and split by what is left unread.
+**Cost.** One pass over the survey for each fold. A person's device of an earlier release does not know runs, and shows what they cover as unread. The floor remained for more than 500 runs, until [a later fix](inbox-floor-rose-past-many-runs.md).

@@ -53,7 +53,7 @@ func TestJustWhatWasReadCountsAsReadHoweverLateItCame(t *testing.T) {
 					s.add(r.source, r.written, &before, &unread, r.of)
 				}
 				return s
-			}, noon), noon)
+			}, noon))
 		}
 		if len(m.List) > maxMarks || m.Floor != 0 {
 			t.Errorf("seed %d: there are %d marks, above %d", seed, len(m.List), m.Floor)

@@ -18,7 +18,8 @@ func TestTheFloorNeverCoversWhatIsUnread(t *testing.T) {
 			}
 			more.List = append(more.List, one)
 		}
-		m.add(more, noon)
+		m.Floor = at(all - maxMarks).UnixNano() // as an earlier release left it
+		m.add(more)
 		var c coverage
 		c.add(m)
 		for i := range all {
@@ -26,7 +27,7 @@ func TestTheFloorNeverCoversWhatIsUnread(t *testing.T) {
 				t.Fatalf("with %d unread, number %d counts as read: %v", unread, i, read)
 			}
 		}
-		if kept := c.holesBeside(marks{}); len(m.List) > maxMarks+maxHoles || len(kept) != min(unread, maxHoles) {
+		if kept := c.holesBeside(marks{}); len(m.List) > all-unread+maxHoles || len(kept) != min(unread, maxHoles) {
 			t.Errorf("with %d unread there are %d marks, and %d holes", unread, len(m.List), len(kept))
 		}
 	}

@@ -162,8 +162,8 @@ func (s *Service) publish(added readState, v *survey) error {
 		own.Changes.takeOver(state.Changes)
 		own.Threads.takeOver(state.Threads)
 	}
-	own.Changes.add(own.Changes.makeRoom(added.Changes, func() stock { return v.stockOfChanges(added.Changes) }, time.Now()), time.Now())
-	own.Threads.add(own.Threads.makeRoom(added.Threads, func() stock { return v.stockOfThreads(added.Threads) }, time.Now()), time.Now())
+	own.Changes.add(own.Changes.makeRoom(added.Changes, func() stock { return v.stockOfChanges(added.Changes) }, time.Now()))
+	own.Threads.add(own.Threads.makeRoom(added.Threads, func() stock { return v.stockOfThreads(added.Threads) }, time.Now()))
 	if err := s.Mesh.SetQuietly(key, codec.Marshal(own)); err != nil {
 		return err
 	}

@@ -40,7 +40,8 @@ func (m mark) spares(t int64) bool { return m.To <= t && t < m.From }
 type marks struct {
 	_    struct{} `cbor:",toarray"`
 	List []mark
-	// Floor stands for the marks that there was no room for even as runs: all that is no later counts as read, but for the holes in List.
+	// Floor stands for the marks that an earlier release had no room for: all that is no later counts as read, but for the holes in List.
+	// It never rises, since it would cover what has yet to arrive.
 	Floor int64
 }
 
@@ -68,15 +69,15 @@ func marksOver(times map[subject][]time.Time, now time.Time) (list []mark) {
 	return list
 }
 
-// add takes in more marks, which must have a hole for all that is still unread. The floor rises over nothing whose hole is not kept.
-func (m *marks) add(more marks, now time.Time) {
+// add takes in more marks, which must have a hole for all that is still unread. The floor stays over nothing whose hole is not kept.
+func (m *marks) add(more marks) {
 	holes := slices.DeleteFunc(slices.Clone(more.List), func(one mark) bool { return !one.isHole() })
 	slices.SortFunc(holes, func(a, b mark) int {
 		return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.From, b.From))
 	})
 	holes = slices.Compact(holes)
-	m.List, m.Floor = slices.DeleteFunc(append(m.List, more.List...), mark.isHole), max(m.Floor, more.Floor)
-	if m.trim(now); len(holes) > maxHoles {
+	m.List = latestFirst(slices.DeleteFunc(append(m.List, more.List...), mark.isHole))
+	if m.List = m.List[:min(len(m.List), maxRuns)]; len(holes) > maxHoles {
 		m.Floor = min(m.Floor, holes[maxHoles].To-1)
 	}
 	for _, hole := range holes {
@@ -111,19 +112,6 @@ func latestFirst(list []mark) []mark {
 		reach[one.Subject] = one.From
 		return false
 	})
-}
-
-// trim raises the floor over the marks that there is no room for.
-func (m *marks) trim(now time.Time) {
-	if m.List = latestFirst(m.List); len(m.List) <= maxMarks {
-		return
-	}
-	for _, dropped := range m.List[maxMarks:] {
-		if dropped.To <= now.UnixNano() {
-			m.Floor = max(m.Floor, dropped.To)
-		}
-	}
-	m.List = m.List[:maxMarks]
 }
 
 // coverage is the marks of all of a person's devices.

@@ -8,7 +8,7 @@ import (
 var noon = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
 
 func covering(times map[subject][]time.Time) (m marks, c coverage) {
-	m.add(marks{List: marksOver(times, noon)}, noon)
+	m.add(marks{List: marksOver(times, noon)})
 	c.add(m)
 	return m, c
 }
@@ -32,8 +32,32 @@ func TestOnePastTheLimitNothingThatWasReadComesBack(t *testing.T) {
 			t.Errorf("%d is unread again", of)
 		}
 	}
-	if len(m.List) != maxMarks || c.covers(maxMarks+1, times[maxMarks][0].Add(time.Second)) {
+	if len(m.List) != maxMarks+1 || c.covers(maxMarks+1, times[maxMarks][0]) {
 		t.Errorf("there are %d marks, above %v", len(m.List), time.Unix(0, m.Floor))
+	}
+}
+
+// Each source has one remark that is read, so folding saves nothing.
+func TestWhatHasYetToComeIsUnreadHoweverManySourcesThereAre(t *testing.T) {
+	at := func(i int) time.Time { return noon.Add(-time.Duration(i) * time.Minute) }
+	for _, sources := range []int{maxMarks + 1, maxRuns, maxRuns + 1} {
+		var added, m marks
+		var read, c coverage
+		var s stock
+		for i := range sources {
+			added.List = append(added.List, mark{Subject: subject(i), From: at(i).UnixNano(), To: at(i).UnixNano()})
+		}
+		read.add(added)
+		for i := range sources {
+			s.add(subject(sources+i), at(i), &read, new(coverage), subject(i))
+		}
+		m.add(m.makeRoom(added, func() stock { return s }, noon))
+		c.add(m)
+		for i := range sources {
+			if c.covers(subject(2*sources), at(i), subject(2*sources+1)) || c.covers(subject(i), at(i), subject(sources+i)) != (i < maxRuns) {
+				t.Fatalf("of %d, number %d is unread again, or a stranger's of its time counts as read", sources, i)
+			}
+		}
 	}
 }
 
@@ -42,7 +66,7 @@ func TestWatchingAColleagueTypeTakesOneMark(t *testing.T) {
 	for i := range int64(maxMarks + 1) {
 		var c coverage
 		c.add(m)
-		m.add(marks{List: []mark{c.joined(mark{Subject: 1, From: i + 1, To: i + 1})}}, noon)
+		m.add(marks{List: []mark{c.joined(mark{Subject: 1, From: i + 1, To: i + 1})}})
 	}
 	if len(m.List) != 1 || m.List[0].From != 1 || m.Floor != 0 {
 		t.Errorf("there are %d marks, above %d", len(m.List), m.Floor)
