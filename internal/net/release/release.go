@@ -58,7 +58,13 @@ func Shared(version string) string {
 }
 
 // Compare orders versions. A build between two releases equals the earlier, and what is no version comes before all.
-func Compare(a, b string) int { return semver.Compare("v"+a, "v"+b) }
+func Compare(a, b string) int { return semver.Compare(semantic(a), semantic(b)) }
+
+// IsLater reports whether a is known to come after b. Nothing is, if b has no place in the order.
+func IsLater(a, b string) bool { return semver.IsValid(semantic(b)) && Compare(a, b) > 0 }
+
+// semantic also takes Debian's form of a candidate, such as 0.9.0~rc1.
+func semantic(version string) string { return "v" + strings.ReplaceAll(version, "~", "-") }
 
 // Unnamed returns it without the version, for a connection that must tell as little as it can.
 func (i Info) Unnamed() Info {

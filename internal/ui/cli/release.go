@@ -41,7 +41,7 @@ func (e *env) showRelease(r client.Release) error {
 			e.say("Release %s is available (%s), and this peer runs %s. To get it, run `harborline release install`.", r.Latest, size(r.Size), r.Running)
 		case r.Installed != "":
 			e.say("Release %s is installed. Restart the peer to run it.", r.Installed)
-		case release.Compare(r.Latest, r.Running) > 0:
+		case release.IsLater(r.Latest, r.Running):
 			e.say("Release %s has no program for %s. This peer runs %s.", r.Latest, release.Platform, r.Running)
 		default:
 			e.say("This peer runs %s, and knows of no later release.", r.Running)

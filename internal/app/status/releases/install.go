@@ -29,7 +29,7 @@ func (s *Service) Install(ctx context.Context, req schema.InstallRequest) (schem
 		return schema.Release{}, errOvertaken(m.Version)
 	}
 	p, _ := m.For(release.Platform)
-	if _, err := os.Stat(s.pathOf(p)); err != nil {
+	if !s.hasSound(p) {
 		sources, err := s.ask(ctx, communityAsks)
 		if later, _ := s.latest(); later.Version != m.Version {
 			return schema.Release{}, errOvertaken(later.Version)
@@ -46,8 +46,12 @@ func (s *Service) Install(ctx context.Context, req schema.InstallRequest) (schem
 	if err := s.replaceProgram(p); errors.Is(err, release.ErrWrongProgram) {
 		return schema.Release{}, schema.Errorf(schema.CodeDamaged, "the copy on this disk was damaged, so nothing was installed").WithHint("try again, which fetches it afresh")
 	} else if err != nil {
+		then := "and make it executable, or upgrade the package that it came from"
+		if errors.Is(err, errCapabilities) {
+			then = "and make it executable, and run `setcap` on it again"
+		}
 		return schema.Release{}, schema.Errorf(schema.CodeForbidden, "the release is fetched and checked, but cannot take the place of %s: %v", s.Path, osfile.Cause(err)).
-			WithHint("as an administrator, copy %s there and make it executable, or upgrade the package that it came from", s.pathOf(p))
+			WithHint("as an administrator, copy %s there %s", s.pathOf(p), then)
 	}
 	s.mu.Lock()
 	s.installed = m.Version
@@ -61,6 +65,8 @@ func (s *Service) Install(ctx context.Context, req schema.InstallRequest) (schem
 func errOvertaken(latest string) error {
 	return schema.Errorf(schema.CodeConflict, "the latest release is %s, which is not the one that you agreed to, so nothing was installed", latest).WithHint("ask again")
 }
+
+var errCapabilities = errors.New("it has rights from `setcap`, which this peer may not give to another file")
 
 // replaceProgram leaves either the old program or the new one in its place, whatever fails.
 func (s *Service) replaceProgram(p release.Program) error {
@@ -81,6 +87,8 @@ func (s *Service) replaceProgram(p release.Program) error {
 	defer os.Remove(next) //nolint:errcheck // It is gone unless something has failed.
 	if err := cmp.Or(osfile.Replace(next, content, osfile.Durable), os.Chmod(next, old.Mode().Perm())); err != nil {
 		return err
+	} else if copyCapabilities(path, next) != nil {
+		return errCapabilities
 	}
 	if runtime.GOOS != "windows" {
 		return cmp.Or(os.Rename(next, path), osfile.SyncDir(filepath.Dir(path)))

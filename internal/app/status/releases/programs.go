@@ -138,6 +138,16 @@ func (s *Service) open(p release.Program) (io.ReadCloser, error) {
 	return &kept{file: file, checked: p.Checked(file)}, nil
 }
 
+// hasSound reads all of a program, and reports whether the one that was signed is kept here.
+func (s *Service) hasSound(p release.Program) bool {
+	content, err := s.open(p)
+	if err == nil {
+		_, err = io.Copy(io.Discard, content)
+		content.Close()
+	}
+	return err == nil
+}
+
 type kept struct {
 	file    *os.File
 	checked io.Reader

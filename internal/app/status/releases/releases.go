@@ -71,7 +71,7 @@ func (s *Service) Describe() schema.Release {
 	s.mu.Lock()
 	out.Installed = s.installed
 	s.mu.Unlock()
-	if own, found := m.For(release.Platform); found && release.Compare(m.Version, s.Version) > 0 && m.Version != out.Installed {
+	if own, found := m.For(release.Platform); found && release.IsLater(m.Version, s.Version) && m.Version != out.Installed {
 		out.Available, out.Size = true, own.Size
 	}
 	if s.Community {

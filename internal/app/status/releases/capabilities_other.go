@@ -1,0 +1,5 @@
+//go:build !linux
+
+package releases
+
+func copyCapabilities(_, _ string) error { return nil }
