@@ -2,7 +2,9 @@ package following
 
 import (
 	"context"
+	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +33,8 @@ type sighting struct {
 	hosts []links.Host
 	trust
 	searched time.Time
+	// unsure is set if one of them did not answer that search, or with none known, any community peer.
+	unsure bool
 }
 
 // visits remembers where documents are. A search asks every community peer, and any stranger can cause one.
@@ -48,10 +52,12 @@ type visits struct {
 type sharedSearch struct {
 	prefixes []gate.Prefix
 	answers  mesh.Fingerprints
+	silent   []mesh.Entry
 	done     chan struct{}
 }
 
-// Visit opens anyone's public document by its ID alone. It fails with the code not_found if it is withdrawn or nobody serves it.
+// Visit opens anyone's public document by its ID alone. It fails with the code not_found if it is withdrawn,
+// or if every peer that might serve it has said that it does not.
 func (s *Service) Visit(ctx context.Context, resource item.ResourceID) (Visit, error) {
 	s.visits.once.Do(func() {
 		s.visits.known, _ = lru.New[item.ResourceID, sighting](maxSightings) // fails only for a size below 1
@@ -60,10 +66,13 @@ func (s *Service) Visit(ctx context.Context, resource item.ResourceID) (Visit, e
 	seen, _ := s.visits.known.Get(resource)
 	visit, err := s.visitAt(ctx, resource, seen)
 	if err != nil && time.Since(seen.searched) > visitSearchPause {
-		visit, err = s.visitAt(ctx, resource, s.seek(resource))
+		seen = s.seek(resource)
+		visit, err = s.visitAt(ctx, resource, seen)
 	}
 	if err == nil && visit.ReadSeeker == nil {
 		err = readpublic.ErrAbsent
+	} else if errors.Is(err, readpublic.ErrAbsent) && seen.unsure {
+		err = errSomeSilent
 	}
 	if err != nil {
 		return visit, explainFollow(err)
@@ -71,11 +80,15 @@ func (s *Service) Visit(ctx context.Context, resource item.ResourceID) (Visit, e
 	return visit, nil
 }
 
+var errSomeSilent = errors.New("some community peers did not answer")
+
 // seek remembers nothing of a document that nobody has served, so made-up IDs displace no real one.
 func (s *Service) seek(resource item.ResourceID) sighting {
-	found := s.hostsIn(s.searchFor(gate.Prefix(resource[:])), resource)
+	search := s.searchFor(gate.Prefix(resource[:]))
 	old, _ := s.visits.known.Get(resource)
-	now := sighting{joinHosts(found, old.hosts), old.trust, time.Now()}
+	hosts := joinHosts(s.hostsIn(search.answers, resource), old.hosts)
+	unsure := slices.ContainsFunc(search.silent, func(e mesh.Entry) bool { return len(hosts) == 0 || slices.Contains(keysOf(hosts), e.Key) })
+	now := sighting{hosts, old.trust, time.Now(), unsure}
 	if len(now.hosts) > 0 {
 		s.visits.known.Add(resource, now)
 	}
@@ -83,7 +96,7 @@ func (s *Service) seek(resource item.ResourceID) sighting {
 }
 
 // searchFor joins the next search, and waits for it even if the visitor has gone. The gateway's connections thus bound its size.
-func (s *Service) searchFor(prefix gate.Prefix) mesh.Fingerprints {
+func (s *Service) searchFor(prefix gate.Prefix) *sharedSearch {
 	v := &s.visits
 	v.mu.Lock()
 	leads := v.next == nil
@@ -101,10 +114,14 @@ func (s *Service) searchFor(prefix gate.Prefix) mesh.Fingerprints {
 		ctx, cancel := s.Life.Bound(s.Life.Ctx, publicProofWait)
 		defer cancel()
 		search.answers = s.Mesh.AskForPublic(ctx, search.prefixes...)
+		search.silent = slices.DeleteFunc(slices.Clone(s.Mesh.Directory()), func(e mesh.Entry) bool {
+			_, answered := search.answers[e.Key]
+			return answered
+		})
 		close(search.done)
 	}
 	<-search.done
-	return search.answers
+	return search
 }
 
 // visitAt returns no reader for a document that has been withdrawn.
