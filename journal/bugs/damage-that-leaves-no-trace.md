@@ -12,7 +12,7 @@ Keeping the list in another file only changes which two must be lost.
 
 ## A changed value in the settings
 
-`"budget": 0` becomes `"budget": 1` by one flipped bit, and by an editor. With no passphrase the file may be edited, so it must be read in the second case, and is in the first.
+This argument was [later refuted](settings-damage-passed-for-an-edit.md) for damage in place. `"budget": 0` becomes `"budget": 1` by one flipped bit, and by an editor. With no passphrase the file may be edited, so it must be read in the second case, and is in the first.
 A checksum shows that the value changed, but not why. It can only make the editor take one more step, and break the programs that do not.
 
 That price is paid for the addresses of proxies and of the phone app, where a changed digit tells a stranger about a source. A file that an editor or an earlier release left has no checksum until the peer next writes it.

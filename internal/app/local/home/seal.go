@@ -25,6 +25,8 @@ func (h *Home) Unlock(passphrase Passphrase) (*identity.Device, error) {
 	s, err := h.readSecrets(passphrase)
 	if err != nil || h.nest != nil || h.transient != nil {
 		return s.device, err
+	} else if err := h.checkImprint(); err != nil {
+		return nil, err
 	}
 	if !h.Protected() {
 		passphrase = ""

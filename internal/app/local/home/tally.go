@@ -15,6 +15,7 @@ const tallyFile = StoreDir + "/tally"
 type tally struct {
 	Writes     map[string]uint64 `json:"writes"`
 	Safeguards safeguards        `json:"safeguards,omitzero"`
+	Settings   imprint           `json:"settings,omitzero"`
 }
 
 // stamp is what a file says of its last write.
@@ -62,7 +63,12 @@ func (h *Home) noteWrite(t *tally, name string, number uint64) {
 	if number <= t.Writes[name] {
 		return
 	}
-	if t.Writes[name] = number; h.nest == nil { // This makes no directory, since a store's absence tells of a restore.
+	t.Writes[name] = number
+	h.saveTally(t)
+}
+
+func (h *Home) saveTally(t *tally) {
+	if h.nest == nil { // This makes no directory, since a store's absence tells of a restore.
 		_ = h.key.Replace(h.Path(tallyFile), bytes.NewReader(withChecksum(encode(t), 0)), osfile.Cached)
 	}
 }
@@ -76,6 +82,7 @@ func (h *Home) saveSettings(s Settings) error {
 		return err
 	}
 	h.settingsWrite, t.Safeguards = s.Write, s.safeguards()
+	h.imprintSettings(t)
 	h.noteWrite(t, SettingsFile, s.Write)
 	return nil
 }
@@ -87,7 +94,9 @@ func (h *Home) checkSettings() {
 	s, latest := h.Settings.Get(), t.Safeguards
 	putBack := t.isPutBack(SettingsFile, stamp{h.settingsWrite, h.settingsWrite > 0})
 	if !putBack {
-		t.Safeguards = s.safeguards()
+		if t.Safeguards = s.safeguards(); h.imprintSettings(t) {
+			h.saveTally(t)
+		}
 		h.noteWrite(t, SettingsFile, h.settingsWrite)
 	}
 	unlock()
