@@ -24,6 +24,6 @@ Names are read with `Labels`, which stops nothing, or one damaged note would sto
 
 **Synced folders.** Each pass is a round. Before that, one failed read could let a stale save put a cut name back into a story that had been moved.
 
-**Open.** When an earlier release's index of a folder is first opened, a read that fails can still cost it the lengths of a file's old versions.
+**An old index.** When an earlier release's index of a folder was first opened, a failed read cost it the lengths of a file's old versions (H8). That file's record now stays as it is, and the next pass or start tries again. `TestAFailedReadCostsAnOldIndexNoLength` shows it.
 
 **Tests.** `TestAFailedReadChangesNoAnswer`, `TestNoVersionIsWrittenByARequestInWhichAReadHasFailed`, `TestADamagedNoteIsNotTakenForNone`, `TestARequestThatHasMetADamagedVersionWritesNothingInItsSpace` and `TestAFailedReadLetsNoStaleSaveThrough`.

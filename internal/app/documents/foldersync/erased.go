@@ -129,12 +129,12 @@ func (f *folder) scrub() error {
 		}
 	}
 	firsts := map[item.ResourceID]func() revival.Parting{}
-	f.index.dropHashes(func(r *record) []vault.Revision {
-		log, _ := f.vault().Log(f.scope, r.Resource) // what is gone has no lengths
-		if len(log) > 1 {                            // Those releases noted no sorts either, and no outlines of PDFs.
+	upgraded := f.index.dropHashes(func(r *record) ([]vault.Revision, error) {
+		log, err := wholeLog(f.vault(), f.scope, r.Resource)
+		if err == nil && len(log) > 1 { // Those releases noted no sorts either, and no outlines of PDFs.
 			firsts[r.Resource] = f.partingOf(&record{Resource: r.Resource, Version: log[0].Version})
 		}
-		return log
+		return log, err
 	})
 	for resource, parting := range firsts {
 		first := parting()
@@ -145,6 +145,6 @@ func (f *folder) scrub() error {
 	if err == nil {
 		err = f.index.compact()
 	}
-	f.scrubbed = err == nil
+	f.scrubbed = err == nil && upgraded
 	return err
 }

@@ -35,9 +35,8 @@ func (m *Manager) openFormer(create bool) error {
 // upgradeFormer takes the hashes that earlier releases kept of erased files out of that index.
 func (m *Manager) upgradeFormer() {
 	if former := m.former.Load(); former != nil {
-		former.dropHashes(func(r *record) []vault.Revision {
-			log, _ := m.Holder(r.From.Space).Vault.Log(r.From, r.Resource) // what is gone has no lengths
-			return log
+		former.dropHashes(func(r *record) ([]vault.Revision, error) {
+			return wholeLog(m.Holder(r.From.Space).Vault, r.From, r.Resource)
 		})
 		if former.dirty() && former.commit() == nil { // or the next start does it
 			_ = former.compact()

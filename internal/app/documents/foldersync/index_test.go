@@ -153,7 +153,7 @@ func TestTheHashesThatAnEarlierReleaseKeptLeaveTheDisk(t *testing.T) {
 	if x.put(record{Kind: earlier, Resource: resource, Hashes: &[]length{{Bytes: int64(binary.BigEndian.Uint32(hash))}}}); !onDisk() {
 		t.Fatal("the hash was never there")
 	}
-	if x.dropHashes(func(*record) []vault.Revision { return []vault.Revision{{Size: 42}} }); onDisk() || !x.hadLength(resource, 42) {
+	if x.dropHashes(func(*record) ([]vault.Revision, error) { return []vault.Revision{{Size: 42}}, nil }); onDisk() || !x.hadLength(resource, 42) {
 		t.Errorf("the hash is still there, or the lengths are %v", x.lengths(resource))
 	}
 }

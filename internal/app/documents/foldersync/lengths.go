@@ -47,7 +47,11 @@ func (x *index) addLength(doc vault.Doc, latest length) {
 	}
 	slices.SortStableFunc(kept, func(a, b length) int { return cmp.Compare(b.Lasted, a.Lasted) })
 	kept = slices.Insert(kept[:min(len(kept), maxLengths-1)], 0, latest)
-	x.put(record{Kind: earlier, Resource: doc.Resource, From: doc.Scope, Lengths: &kept})
+	r := record{Kind: earlier, Resource: doc.Resource, From: doc.Scope, Lengths: &kept}
+	if old := x.records[earlier][key(doc.Resource[:])]; old != nil {
+		r.Hashes = old.Hashes
+	}
+	x.put(r)
 }
 
 // copyLengths takes over what another index knows of the lengths and outlines of a scope's files, the present ones too.
@@ -73,17 +77,34 @@ func (x *index) copyLengths(from *index, scope vault.Scope) {
 }
 
 // dropHashes replaces the hashes that earlier releases kept with the lengths of the versions that log returns.
-func (x *index) dropHashes(log func(*record) []vault.Revision) {
+// Where that fails they stay, for the next call, and it reports false.
+func (x *index) dropHashes(log func(*record) ([]vault.Revision, error)) (all bool) {
+	all = true
 	for _, r := range x.all(earlier) {
 		if r.Hashes == nil {
 			continue
 		}
+		versions, err := log(r)
+		if err != nil {
+			all = false
+			continue
+		}
+		doc, since := vault.Doc{Scope: r.From, Resource: r.Resource}, x.lengths(r.Resource)
 		x.forget(r)
-		versions := log(r)
 		for _, v := range versions[max(0, len(versions)-maxLengths):] {
-			x.addLength(vault.Doc{Scope: r.From, Resource: r.Resource}, length{Bytes: v.Size})
+			x.addLength(doc, length{Bytes: v.Size})
+		}
+		for _, l := range slices.Backward(since) {
+			x.addLength(doc, l)
 		}
 	}
+	return all
+}
+
+// wholeLog fails unless every version that is here could be read.
+func wholeLog(v *vault.Vault, in vault.Scope, resource item.ResourceID) (log []vault.Revision, _ error) {
+	err := v.WithEveryRead(func() { log, _ = v.Log(in, resource) }) // what is gone has no lengths
+	return log, err
 }
 
 // listLengths keeps byLength in step with a record that comes or goes. It needs the lock.
