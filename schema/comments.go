@@ -35,6 +35,8 @@ type Thread struct {
 	Passage *Passage `json:"passage,omitempty"`
 	// Detached is set if its passage has been cut, or cannot be found on this device.
 	Detached bool `json:"detached,omitempty"`
+	// Unsought is set with Detached if the current text was not searched for it: that is too long, is no text or is not on this device.
+	Unsought bool `json:"unsought,omitempty"`
 	// Was is how the passage read when the comment was made, if that differs and this device may read that version.
 	Was      string `json:"was,omitempty"`
 	Resolved bool   `json:"resolved,omitempty"`

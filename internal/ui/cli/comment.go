@@ -154,6 +154,8 @@ func (e *env) thread(t client.Thread) {
 	switch {
 	case t.Passage != nil:
 		e.say("Line %d: %q%s", t.Passage.Line, t.Passage.Quote, resolved)
+	case t.Unsought:
+		e.say("A passage that cannot be placed, since the file is now too long, is not plain text, or is not on this device%s", resolved)
 	case t.Detached && t.Was == "":
 		e.say("A passage that cannot be found, since the version that it was in is gone or cannot be read here%s", resolved)
 	case t.Detached:

@@ -156,6 +156,8 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 			now, found := x.place(t, d.Document, d.current.Version)
 			if shown.Detached = !found; found {
 				shown.Passage, starts[shown.ID] = now.passage(x.of(d.Document, d.current.Version)), 1+now.Start
+			} else {
+				shown.Unsought = !d.current.Deleted && d.current.Size > 0 && x.of(d.Document, d.current.Version) == ""
 			}
 			if was := x.quote(t, *first); !found || was != shown.Passage.Quote {
 				shown.Was = was

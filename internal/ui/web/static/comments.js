@@ -16,7 +16,7 @@ import { count, explain, stateChip, subject, when } from './words.js';
 /**
  * @typedef {{ comment: string, author: string, author_name?: string, written: string, text: string, state: string, redacted_by?: string }} Comment
  * @typedef {{ status: 'open' | 'outdated' | 'accepted' | 'declined', original: string, replacement: string }} Suggestion
- * @typedef {Comment & { replies: Comment[], passage?: import('./passages.js').Passage, detached?: boolean, was?: string, resolved?: boolean, suggestion?: Suggestion, guest?: string, guest_left?: boolean }} Thread
+ * @typedef {Comment & { replies: Comment[], passage?: import('./passages.js').Passage, detached?: boolean, unsought?: boolean, was?: string, resolved?: boolean, suggestion?: Suggestion, guest?: string, guest_left?: boolean }} Thread
  * @typedef {import('./unfinished.js').Unfinished} Unfinished
  * @typedef {{ kind: string, scope?: string, resource?: string }} PeerEvent
  */
@@ -38,6 +38,12 @@ const suggestionWords = {
 /** @param {Suggestion} suggestion */
 const wording = ({ status, original, replacement }) => h('.suggestion', h('small', suggestionWords[status]),
   original && h('del', { dir: 'auto' }, original), replacement && h('ins', { dir: 'auto' }, replacement));
+
+/** @param {Thread} t */
+function whyDetached({ unsought, was }) {
+  if (unsought) return 'Its passage cannot be placed, since the file is now too long, is not plain text, or is not on this device.';
+  return was ? 'Its passage is no longer in the text.' : 'Its passage cannot be found, since the version that it was in is gone or cannot be read here.';
+}
 
 export class CommentPanel {
   el = h('aside.comments', { 'aria-label': 'Comments', hidden: true });
@@ -188,7 +194,7 @@ export class CommentPanel {
         ? banner('note', ['With ', named(t.guest), ', whose share has ended. Only admins see this thread.'])
         : banner('warn', ['With the guest ', named(t.guest), ', who sees every reply here. Of the team, only admins do.'])),
       t.passage && button(h('span', named(t.passage.quote)), goTo, { style: '.quotation', title: 'Show it in the text', 'data-key': 'passage' + t.comment }),
-      t.detached && h('small', t.was ? 'Its passage is no longer in the text.' : 'Its passage cannot be found, since the version that it was in is gone or cannot be read here.'),
+      t.detached && h('small', whyDetached(t)),
       t.suggestion ? wording(t.suggestion) : t.was && h('small.was', 'It read: ', named(t.was)),
       [t, ...t.replies].map((c) => this.#comment(c, c === t && t.replies.length > 0)),
       t.resolved && this.#halfWritten(t.comment) && h('small', 'This thread has been resolved. Your reply opens it again.'),
