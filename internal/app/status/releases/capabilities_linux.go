@@ -8,7 +8,7 @@ const capabilities = "security.capability"
 // copyCapabilities gives one file the rights that another has, if it has any.
 func copyCapabilities(from, to string) error {
 	value := make([]byte, 256)
-	switch n, err := unix.Getxattr(from, capabilities, value); err { //nolint:errorlint // A system call's is never wrapped.
+	switch n, err := unix.Getxattr(from, capabilities, value); err {
 	case nil:
 		return unix.Setxattr(to, capabilities, value[:n], 0)
 	case unix.ENODATA, unix.ENOTSUP:
