@@ -16,14 +16,24 @@ The first fix recalled only the public version that she had seen. A tester (a mo
 
 ## When the eraser is an admin
 
-Her device withdraws at once, and a withdrawal wins over an update that it had not seen. This is still so, and is a known issue.
+Her device withdraws at once, and a withdrawal wins over an update that it had not seen. So her device now puts that update back.
 
 | Option | Result |
 |---|---|
-| Withdraw, and let the other admin's device publish again | Not built. An automatic step would undo a withdrawal, and followers would have dropped their copies |
+| Withdraw at once, say which updates that is not meant for, and put such an update back | Chosen. It was first passed over, since an automatic step would undo a withdrawal. But this withdrawal names what it takes away, as a writer's recall does |
+| Let the update win at the hosts | Not built. They cannot tell a clean update from a crop of the erased photo |
 | Put off every withdrawal that is made without word from most hosts | Not built. With one host of three in reach, that host would not get it, and her laptop may be shut when the others return |
 | Recall as a writer does, but only if the device is offline, another admin's device exists, and the clean text has left this one | Built, and undone the same day. It is `experiments/unfinished/put-off-withdrawal.patch` |
 
-A tester (a model) showed two faults of the third. If she came back to one host of three and then shut her laptop, the erasure spread and the erased text stayed public, just as under the second. And if she published the clean text while still offline, the late withdrawal came after that publication and cancelled it. A story that is down by mistake can be published again, and a name that stayed public cannot be taken back.
+A tester (a model) showed two faults of the last. If she came back to one host of three and then shut her laptop, the erasure spread and the erased text stayed public, just as under the second. And if she published the clean text while still offline, the late withdrawal came after that publication and cancelled it. A story that is down by mistake can be published again, and a name that stayed public cannot be taken back.
 
 **Test.** `TestAnAdminsOfflineErasureWithdrawsAtOnceAndSparesHerNextPublication` fails with the patch.
+
+**How the update comes back** (`publishing/spared.go`). The eraser notes the versions that had replaced the erased ones, and withdraws. No admin's device erases an update that such a withdrawal crossed until it has that note. The withdrawal is marked by its date, since a note could come after it, and earlier releases refuse a new flag.
+If the update does not follow the noted versions, any admin's device erases it. Otherwise the eraser's device repeats it, with its links, after hearing from most hosts. It does not if the story has since been withdrawn, deleted or recalled, if the update's text has been erased, or if it has missed a cut. Only that device does so, since two would write two versions, and the link names one.
+
+`TestAnAdminsOfflineErasureTakesDownOnlyWhatCameFromItsVersions` has 13 rows, each with the colleague online and away. The five in which the story should be up failed without the fix.
+
+**Cost.** One note. The story is down from the withdrawal's arrival until the eraser's device has caught up, and followers fetch it again. An admin's device of an earlier release erases the update, which then stays down.
+
+**Left.** Redact withdraws for good, since it cannot search an update that it has not seen. So does an erasure by someone who had seen no later text, or whose story was moved before the update.

@@ -22,7 +22,7 @@ func (s *Service) tidyPublic(ctx context.Context, space authority.SpaceID, only 
 		public := publication.Doc{Scope: publication.ScopeOf(space), Resource: doc.Resource}
 		if isAdmin && doc.Versions > 1 && s.mayHaveWithdrawal(public, doc) {
 			if len(doc.Heads) > 1 {
-				failed = errors.Join(failed, s.settle(ctx, public))
+				failed = errors.Join(failed, s.settle(ctx, public), s.settleCrossing(ctx, public))
 			}
 			failed = errors.Join(failed, s.eraseWithdrawnInTurn(ctx, public))
 		}
@@ -138,9 +138,16 @@ func (s *Service) eraseWithdrawn(ctx context.Context, public publication.Doc) er
 		return nil
 	}
 	log, err := s.Vault.Log(public.Scope, public.Resource)
-	shown, _ := s.Vault.Stat(public.Scope, public.Resource, item.ID{}) // If that fails, all are left.
+	shown, errShown := s.Vault.Stat(public.Scope, public.Resource, item.ID{}) // If there is none, all are left.
+	crossed, errCrossed := s.crossingOf(shown, log)
+	if vault.Unknown(errShown) || errCrossed != nil {
+		return errors.Join(errShown, errCrossed)
+	}
 	var doomed []item.ID
 	missed := missedWithdrawal(log)
+	if crossed != nil { // That one is for [Service.settleCrossing].
+		delete(missed, crossed.update.Version)
+	}
 	for _, r := range log {
 		if !missed[r.Version] || r.Deleted || !s.Publications().IsCopy(public.Scope.Space, r.Version) {
 			continue

@@ -44,6 +44,9 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 			return schema.Written{}, err
 		}
 	}
+	if err := s.spareNoMore(copies); err != nil {
+		return schema.Written{}, err
+	}
 	copies = slices.DeleteFunc(copies, func(c publication.Copy) bool {
 		status, _ := s.Node.SpaceStatus(c.Public.Scope.Space)
 		return c.Remote() || c.Up() && !c.Proven || !c.Up() && !slices.Contains(status.PendingPublic, c.Public.Resource)
@@ -266,7 +269,9 @@ func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema
 // takeDownCopies recalls a document, and withdraws those of some copies that this device may. It returns nil if none was up.
 func (s *Service) takeDownCopies(ctx context.Context, doc vault.Doc, copies []publication.Copy) (*schema.Takedown, error) {
 	s.Life.LogFailure("noting a withdrawal", s.expectNoMore(doc))
-	if copies = slices.DeleteFunc(slices.Clone(copies), func(c publication.Copy) bool { return !c.Up() }); len(copies) == 0 {
+	if err := s.spareNoMore(copies); err != nil {
+		return nil, err
+	} else if copies = slices.DeleteFunc(slices.Clone(copies), func(c publication.Copy) bool { return !c.Up() }); len(copies) == 0 {
 		return nil, nil
 	} else if copies[0].Public.Scope == doc.Scope { // the deletion is the withdrawal
 		return takedownOf(copies, ""), nil

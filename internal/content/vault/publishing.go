@@ -283,6 +283,8 @@ const (
 	Final
 	// Released is Final for a version that only repeats a provisional one. It keeps the serial, so any update of that one prevails.
 	Released
+	// Repeated is Final for a version that puts back a withdrawn one. It has the least serial that it can, for the same reason.
+	Repeated
 )
 
 func (e *edit) isProvisional() bool {

@@ -112,6 +112,14 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 		return j.Publishing.Publications().Recall(at.Doc())
 	}
 	doc := vault.Doc{Scope: public.Scope, Resource: public.Resource}
+	if withdraws && !whole && public.Scope != at.Scope {
+		if clean := j.successorsOf(at, only); len(clean) > 0 {
+			if err := j.Publishing.WithdrawBut(j.ctx, at.Doc(), doc, clean); err != nil {
+				return err
+			}
+			withdraws = false
+		}
+	}
 	if len(doomed) > 0 {
 		if erasures, err := j.Publishing.Erase(j.ctx, doc, doomed, withdraws); j.note(public.Scope, erasures, err) != nil || !unnames {
 			return err

@@ -25,11 +25,7 @@ func (r Register) RecallBut(doc Doc, clean []item.ID) error {
 	}
 	number := binary.BigEndian.AppendUint64(nil, latest+1)
 	if len(clean) > 0 {
-		spared := slices.Clone(number)
-		for _, version := range clean[:min(len(clean), maxCopies)] {
-			spared = append(spared, version[:]...)
-		}
-		if _, err := r.Vault.SetNote(doc.Scope, sparedTopic+doc.Resource.String(), spared); err != nil {
+		if _, err := r.Vault.SetNote(doc.Scope, sparedTopic+doc.Resource.String(), appendIDs(slices.Clone(number), clean)); err != nil {
 			return err
 		}
 	}
@@ -49,17 +45,7 @@ func (r Register) spares(recall vault.Note, link Link) bool {
 	notes, err := r.Vault.Notes(doc.Scope, sparedTopic+doc.Resource.String())
 	return err == nil && slices.ContainsFunc(notes, func(note vault.Note) bool {
 		spared, isOfRecall := bytes.CutPrefix(note.Value, recall.Value)
-		if !isOfRecall || note.Author != recall.Author || len(spared)%idSize != 0 {
-			return false
-		}
-		follows := map[item.ID]bool{}
-		for _, version := range r.Node.Reader.History(doc.Scope.Space, doc.Resource) {
-			follows[version.ID] = slices.ContainsFunc(version.Parents, func(id item.ID) bool { return follows[id] })
-			for id := range slices.Chunk(spared, idSize) {
-				follows[version.ID] = follows[version.ID] || item.ID(id) == version.ID
-			}
-		}
-		return follows[link.Source]
+		return isOfRecall && note.Author == recall.Author && r.isMadeFrom(link, spared)
 	})
 }
 
