@@ -104,9 +104,12 @@ func (s *Service) get(doc schema.Doc, version string, kept bool) (*locate.Conten
 	if err != nil {
 		return nil, err
 	}
-	at, id, err := s.Finder.FindVersion(doc, version)
+	at, id, blanks, err := s.Finder.FindListed(doc, version)
 	if err != nil {
 		return nil, err
+	} else if blanks.Has(id) {
+		content, err := s.getBlanked(at, id, blanks, kept)
+		return content, locate.About(doc, err)
 	}
 	r, err := s.Vault.Open(at.Scope, at.Resource, id)
 	if err == nil {

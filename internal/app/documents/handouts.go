@@ -14,7 +14,7 @@ func (s *Service) NoteHandout(file schema.Handout) (err error) {
 	from := handouts.Origin{Inexact: true}
 	switch {
 	case file.Version != "":
-		at, from.Version, err = s.Finder.FindVersion(file.Doc, file.Version)
+		at, from.Version, _, err = s.Finder.FindListed(file.Doc, file.Version)
 	case file.Doc == schema.Doc{Scope: file.Doc.Scope}:
 		at.Scope, err = s.Names.ReadableScope(file.Doc.Scope)
 	default:

@@ -64,7 +64,11 @@ func (s *Service) history(at locate.Document, names schema.Names) ([]schema.Vers
 	if err != nil {
 		return nil, err
 	}
-	log = slices.DeleteFunc(log, func(r vault.Revision) bool { return !shown(r.Version) })
+	blanks, err := s.Catalog.BlanksOf(at.Doc())
+	if err != nil {
+		return nil, err
+	}
+	log = slices.DeleteFunc(log, func(r vault.Revision) bool { return !shown(r.Version) && !blanks.Has(r.Version) })
 	return s.describeLog(at, log, vault.Spells(log), names), nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/app/guard/door"
 	"harborline/internal/app/lookup/awaitsave"
+	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/app/lookup/locate"
 	"harborline/internal/app/lookup/publication"
 	"harborline/internal/app/merging/leftovers"
@@ -118,7 +119,11 @@ func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, o
 			return vault.Entry{}, err
 		}
 		old, err := s.Finder.VersionOf(s.Finder.OwnerOf(at, doc, version), version)
+		var blanks catalog.Blanks
 		if err == nil {
+			blanks, err = s.Catalog.BlanksOf(vault.Doc{Scope: at.Scope, Resource: old.Resource})
+		}
+		if err == nil && !blanks.Has(old.Version) {
 			err = s.Finder.CheckShown(locate.Document{Scope: at.Scope, Resource: old.Resource}, old.Version)
 		}
 		if err == nil {
@@ -126,6 +131,8 @@ func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, o
 		}
 		if err != nil {
 			return vault.Entry{}, err
+		} else if blanks.Has(old.Version) && !old.Deleted {
+			return s.restoreBlanked(ctx, old, blanks)
 		}
 		restored, err := s.Vault.Restore(ctx, at.Scope, old.Resource, old.Version)
 		if doc := (vault.Doc{Scope: at.Scope, Resource: old.Resource}); errors.Is(err, vault.ErrMoved) && s.Vault.Trail(doc).Fate == vault.FateUnseen && !leftovers.MayBe(s.Vault, doc, leftovers.History, leftovers.Text) {

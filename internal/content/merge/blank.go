@@ -1,5 +1,10 @@
 package merge
 
+import (
+	"strings"
+	"unicode"
+)
+
 // Blank stands in a text for words that someone has taken out, until a person has chosen the wording.
 const Blank = "[...]"
 
@@ -20,4 +25,25 @@ func blanked(tokens []string, goes []bool) string {
 		}
 	}
 	return join(out)
+}
+
+// Blanked returns a text with a [Blank] wherever it has a word that was cut.
+func (c Cuts) Blanked(text string) string {
+	tokens := words(text)
+	goes := make([]bool, len(tokens))
+	for w := range wordsOf(text) {
+		goes[w.token] = c.has(w)
+	}
+	return blanked(tokens, goes)
+}
+
+// MayNameSomeoneIn reports whether a word that was cut from a text is written as a name may be, or is a number longer than a year.
+func (c Cuts) MayNameSomeoneIn(text string) bool {
+	for w := range wordsOf(text) {
+		isNumber := len(w.text) > len("2000") && strings.ContainsFunc(w.text, unicode.IsDigit)
+		if (w.form == asName || w.mayBeName() || isUnspaced(w.text) || isNumber) && !w.isStock() && c.has(w) {
+			return true
+		}
+	}
+	return false
 }

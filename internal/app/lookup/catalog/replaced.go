@@ -14,7 +14,7 @@ import (
 )
 
 // When a late redaction reaches a copy or a move with new readers, the versions that it replaces still have the words.
-// They are shown only to those who may write there, who need them to review the repair. Nothing is destroyed.
+// They are not shown to those who may only read there. Writers may get them with [Blanks]. Nothing is destroyed.
 
 // HidesVersions reports whether [Catalog.ShownVersions] may be false for any version of a document.
 func (c *Catalog) HidesVersions(doc vault.Doc) bool {
@@ -43,34 +43,46 @@ func waitsForReview(r vault.Revision, current vault.Entry) bool {
 	return r.Standing.Waits() || slices.Contains(current.LeftBehind, r.Version)
 }
 
-// replacedVersions returns those of a document that this device's user is no longer shown.
+// replacedVersions returns those of a document that this device's user is no longer shown as they are.
 func (c *Catalog) replacedVersions(doc vault.Doc) (map[item.ID]bool, error) {
 	if level, _ := c.LevelIn(doc.Scope); level >= authority.Write { // on failure it is none
-		return nil, nil
-	} else if held, _ := c.Node.Latest.Document(doc.Scope.Space, doc.Resource); held.Versions < 2 {
-		return nil, nil
+		blanks, err := c.BlanksOf(doc)
+		return blanks.versions, err
+	}
+	r, err := c.repairsOf(doc)
+	return r.replaced, err
+}
+
+// repaired is a document that late redactions have reached, by the work of some devices.
+type repaired struct {
+	log      []vault.Revision
+	current  vault.Entry
+	replaced map[item.ID]bool
+	by       []identity.DeviceID
+}
+
+// repairsOf returns the zero value for any other document.
+func (c *Catalog) repairsOf(doc vault.Doc) (r repaired, _ error) {
+	if held, _ := c.Node.Latest.Document(doc.Scope.Space, doc.Resource); held.Versions < 2 {
+		return repaired{}, nil
 	}
 	notes, err := c.Vault.Labels(doc.Scope, note.ReplacedTopic+doc.Resource.String())
 	var tips []item.ID
 	for _, n := range notes {
 		if len(n.Value) == len(item.ID{}) && c.Vault.NotedWith(doc.Scope, n, authority.Write) {
-			tips = append(tips, item.ID(n.Value))
+			tips, r.by = append(tips, item.ID(n.Value)), append(r.by, n.Author)
 		}
 	}
 	if len(tips) == 0 || err != nil {
-		return nil, err
+		return repaired{}, err
+	} else if r.log, err = c.Vault.Log(doc.Scope, doc.Resource); err != nil {
+		return repaired{}, err
+	} else if r.current, err = c.Vault.Stat(doc.Scope, doc.Resource, item.ID{}); vault.Unknown(err) {
+		return repaired{}, err
 	}
-	log, err := c.Vault.Log(doc.Scope, doc.Resource)
-	if err != nil {
-		return nil, err
-	}
-	current, err := c.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
-	if vault.Unknown(err) {
-		return nil, err
-	}
-	replaced := withWordsOf(log, tips)
-	delete(replaced, current.Version)
-	return replaced, nil
+	r.replaced = withWordsOf(r.log, tips)
+	delete(r.replaced, r.current.Version)
+	return r, nil
 }
 
 // withWordsOf returns some versions, all that they build on, and all that was built on those alone without a repair or a review.

@@ -1,9 +1,20 @@
 package locate
 
 import (
+	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
+
+// FindListed is [Finder.FindVersion] that also finds a version which the user reads with blanks, and returns those.
+func (f *Finder) FindListed(doc schema.Doc, version string) (at Document, id item.ID, blanks catalog.Blanks, err error) {
+	if at, id, err = f.findVersion(doc, version); err != nil || id == (item.ID{}) {
+		return at, id, blanks, err
+	} else if blanks, err = f.Catalog.BlanksOf(at.Doc()); err == nil && !blanks.Has(id) {
+		err = f.CheckShown(at, id)
+	}
+	return at, id, blanks, About(doc, err)
+}
 
 // CheckShown refuses a version that the user is not shown.
 func (f *Finder) CheckShown(at Document, version item.ID) error {
