@@ -20,7 +20,12 @@ A second look found more. A put failed whenever a colleague saved during its upl
 
 **Not covered.** A file that was downloaded on another device or through a pipe, or is put as a new document under another file name.
 
-**If the whole document has been erased,** its name must be forgotten, and the same tester's put brought the text back. The record now keeps the file's extension beside the document's ID. If a colleague erased it, a put of that type is asked about unless it goes to a document that the user has kept or written. One yes ends that, or every new file would be asked about for good. So a yes for an unrelated file leaves the download unguarded. A few bits of the name would aim better, but would confirm a guess at it. The test is `TestAPutIsAskedAboutOnceAColleagueHasErasedAWholeDownload`.
+**If the whole document has been erased,** its name must be forgotten, and the same tester's put brought the text back. The record now keeps the file's extension beside the document's ID. If a colleague erased it, a put of that type is asked about unless it goes to a document that the user has kept or written. The test is `TestAPutIsAskedAboutOnceAColleagueHasErasedAWholeDownload`.
+
+At first any file of that type was asked about, until one yes. A tester (a model) showed that this stops an unrelated new file, and that the yes for it leaves the download unguarded. A few bits of the name would aim better, but would confirm a guess at it.
+So a download now gets an outline, as a synced folder's files do: the lengths of some of its sentences. A file is asked about if it fits that, or if its name is as long as the download's, since lengths miss a short text that was rewritten. A yes for the name alone leaves the outline in force.
+A picture, a file that cannot be read and a download whose outline was never noted still stand for every file of their type, until one yes. The test is `TestOnlyAFileThatMayBeAnErasedDownloadIsAskedAbout`.
+The outline is made in the background, after each download and each put of a downloaded document. It costs one reading of the file, and up to three small records for each way of dividing it.
 
 **Test.** `TestAPutOfAnOldDownloadIsAskedAbout`: five events, each for prose, a table and a Word file.
 

@@ -23,7 +23,7 @@ func (s *Service) getBlanked(at locate.Document, version item.ID, blanks catalog
 		err = s.Handouts.Note(handouts.Origin{Doc: at.Doc(), Version: version, Inexact: true}, strings.NewReader(text))
 	}
 	if err == nil && kept {
-		err = s.Handouts.NoteKept(entry)
+		err = s.noteKept(entry)
 	}
 	if err != nil {
 		return nil, err

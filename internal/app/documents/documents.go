@@ -58,6 +58,7 @@ type Service struct {
 
 	// histories is what is remembered of the versions that imports have been compared with.
 	histories revival.Memory
+	outlining outlining
 	writing   await.Locks[documentKey]
 }
 
@@ -123,7 +124,7 @@ func (s *Service) get(doc schema.Doc, version string, kept bool) (*locate.Conten
 		return nil, err
 	}
 	if kept {
-		if err := s.Handouts.NoteKept(r.Entry); err != nil {
+		if err := s.noteKept(r.Entry); err != nil {
 			return nil, err
 		}
 	}

@@ -36,15 +36,15 @@ type upload struct {
 	// head is the start of content, once that has been needed. file describes it.
 	head []byte
 	file *revival.File
-	// erased are as [Service.erasedDownloads] returns them, for a file at path.
-	erased []vault.Doc
+	// erased are what the file, which goes to path, may bring back.
+	erased []erasedDownload
 	path   string
 }
 
 // pass takes the content through the guard. A yes that was given for its readers or its metadata does not answer for what it brings back.
 func (u *upload) pass(ctx context.Context, in vault.Scope, doc schema.Doc, w *vault.Write, opts schema.WriteOptions) (passed audience.Passed, err error) {
 	if opts.Base == "" {
-		if err = u.findErased(in, *w); err != nil {
+		if err = u.findErased(ctx, in, *w); err != nil {
 			return passed, err
 		}
 	}
@@ -58,7 +58,11 @@ func (u *upload) pass(ctx context.Context, in vault.Scope, doc schema.Doc, w *va
 	passed, err = u.Disclosure.Pass(ctx, in, doc, u.content, opts.Consent, doubts...)
 	if held, is := errors.AsType[*schema.Error](err); is && held.Disclosure != nil && len(doubts) > 0 {
 		held.Disclosure.Question = schema.QuestionBringBack
-		err = held.WithHint("download it again and repeat your changes; to write it all the same, pass --bring-back")
+		advice := "download it again and repeat your changes"
+		if doubts[0].Value == revival.MayBeErased {
+			advice = "check that it has nothing of what was erased"
+		}
+		err = held.WithHint("%s; to write it all the same, pass --bring-back", advice)
 	}
 	return passed, err
 }
@@ -252,7 +256,7 @@ func (u *upload) read() (err error) {
 func (s *Service) notePut(version vault.Entry) {
 	kept, err := s.Handouts.Kept(version.Resource)
 	if len(kept) > 0 {
-		err = errors.Join(err, s.Handouts.NoteKept(version))
+		err = errors.Join(err, s.noteKept(version))
 	}
 	s.Life.LogFailure("noting a file that was put", err) // The next put may then be asked about.
 }

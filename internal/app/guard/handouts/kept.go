@@ -13,7 +13,7 @@ import (
 )
 
 // An edited file no longer begins as its handout did. So a version that the user keeps as a file is also recorded under three heads
-// that are made from no content: for its document, for that and its file type, and for its name. The first two confirm no guess, and outlast an erasure.
+// that are made from no content: for its document, for that and its file type with the length of its name, and for its name. The first two confirm no guess, and outlast an erasure.
 
 func headOfDocument(resource item.ResourceID) Head {
 	return sha256.Sum256(append([]byte("\x00kept document\x00"), resource[:]...))
@@ -25,13 +25,18 @@ func headOfName(name string) Head {
 
 // headOfType is that of the document, with the file's extension at its end. One that is long or has a capital may be a name, and counts as none.
 func headOfType(resource item.ResourceID, name string) Head {
-	head, ext := headOfDocument(resource), path.Ext(name)
+	ext := path.Ext(name)
 	if len(ext) > typeSize || ext != strings.ToLower(ext) {
 		ext = ""
 	}
+	return headEnding(resource, ext)
+}
+
+func headEnding(resource item.ResourceID, end string) Head {
+	head := headOfDocument(resource)
 	tail := head[len(head)-typeSize:]
 	clear(tail)
-	copy(tail, ext)
+	copy(tail, end)
 	return head
 }
 
@@ -44,14 +49,18 @@ func (h Handout) isOfDocument() bool {
 func (r *Record) NoteKept(version vault.Entry) error {
 	from := Origin{Doc: vault.Doc{Scope: version.Scope, Resource: version.Resource}, Version: version.Version}
 	return r.note(Handout{from, headOfDocument(from.Resource)}, Handout{from, headOfName(version.Path)},
-		Handout{Origin{Doc: from.Doc}, headOfType(from.Resource, version.Path)})
+		Handout{Origin{Doc: from.Doc, Erasures: uint32(len(path.Base(version.Path)))}, headOfType(from.Resource, version.Path)})
 }
 
-// KeptOfType reports whether the user has had a document as a file of a path's type, and has not answered for that since.
-func (r *Record) KeptOfType(resource item.ResourceID, name string) (bool, error) {
-	kept, answered := false, false
-	err := r.each(headOfType(resource, name), func(from Origin) { kept, answered = true, answered || from.Inexact })
-	return kept && !answered, err
+// OfType says whether the user has had a document as a file of a path's type, whether under as long a name, and whether they have answered for that.
+type OfType struct{ Any, AsLongAName, Answered bool }
+
+// KeptOfType returns that.
+func (r *Record) KeptOfType(resource item.ResourceID, name string) (kept OfType, _ error) {
+	err := r.each(headOfType(resource, name), func(from Origin) {
+		kept = OfType{true, kept.AsLongAName || int(from.Erasures) == len(path.Base(name)), kept.Answered || from.Inexact}
+	})
+	return kept, err
 }
 
 // NoteAnswered records that the user has been asked about a file of a path's type that may have been an erased document, and has said yes.

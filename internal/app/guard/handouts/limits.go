@@ -11,6 +11,8 @@ const (
 	maxAlike = 16
 	// typeSize is the longest extension, with its dot, that is kept of an erased file's name.
 	typeSize = 5
+	// maxRuns is how many are kept of each outline of a file.
+	maxRuns = 12
 	// reserve is the room that the log takes on the disk ahead of what it has written.
 	reserve = 64 << 10
 )

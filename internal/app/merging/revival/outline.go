@@ -121,6 +121,11 @@ type Outline struct {
 	Runs      []Run
 }
 
+// OutlineOfWords returns that of a text with some number of sentences, given some of its runs.
+func OutlineOfWords(length int, runs []Run) Outline {
+	return Outline{Kind: sentences, Sentences: length, Runs: runs}
+}
+
 // IsOfWords reports whether it is a text's.
 func (o Outline) IsOfWords() bool { return o.Kind == sentences }
 
