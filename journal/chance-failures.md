@@ -30,6 +30,19 @@ Once a test has failed, hundreds of runs of it alone, 25 to 60 at once on 8 core
 | `TestEveryChangeThatColleaguesBuiltOnALateEditIsInTheCurrentText` | 24 of 24 under the race detector, 12 at once on 4 cores; none of 40 without it | It needs 12 s of CPU under the detector, and waits 30 s | None |
 | `TestAClashAmongPeopleWhoTypeOnMakesOneCopy`, `TestAParagraphThatIsCutAndPasted…`, and the planted bug `thinning-takes-the-last-save` | Once each, with four runnable threads to a core | Not traced. All three go by the real clock | None |
 
+## Synced folders
+
+Two tests of `foldersync` failed in CI. Run alone, 24 processes at once on 4 cores, they failed 3 times in 914. Random pauses found more for less CPU.
+A build with `go test -overlay` slept for up to 400 ms between the steps of a folder's pass, in its watcher and between a test's file operations, and put off one due file in four, which splits batches.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestEditsThatAreMadeWhileDraggedFilesWaitFollowEachItsOwn` | [The product's](bugs/dragged-twin-is-deleted.md), when three like files went in two batches | Fixed |
+| `TestADatabaseTravelsWithoutItsJournalAndOnlyWhenWhole` | The test's. It closed two databases at once. If a colleague's replaced one before the other was sent, that was held, as the manual says | It plays each order |
+| `TestASaveThatLacksAColleaguesWordsStaysHeldInAnotherFolder` | [The product's](bugs/stop-ends-a-drag.md), when the peer stopped in the middle of a pass | Fixed |
+| `TestARenameAfterACrashBuildsOnTheOneThatWasSent` | The test's, and seen only with split batches. It waited without end for a sync that a batch of renames does not need | It also crashes at the index's commit, and its wait ends |
+| `TestCutWordsAreHeldInAnyOtherFormat` | It was still at work after 30 s, with 72 tests at once on 4 cores | None |
+
 ## What was not done
 
 - **Running a failed test again** would hide faults such as the first.

@@ -195,6 +195,9 @@ func (f *folder) hold(u *upload, why heldError) {
 		r.Hold.Of = cmp.Or(u.heldOf, u.original.Resource)
 	}
 	old := f.index.records[held][u.key]
+	if old != nil && old.Sum == u.sum { // Not every reason is found by tracing the file.
+		r.Hold.Of = cmp.Or(r.Hold.Of, old.Hold.Of)
+	}
 	r.Hold.Renewed = slices.ContainsFunc(append([]*record{old}, u.wasHeldAs...), func(was *record) bool {
 		return was != nil && was.Hold.Terms != sum{} && (was.Hold.Renewed || was.Hold.Terms != why.terms)
 	})
