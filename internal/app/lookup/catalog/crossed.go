@@ -21,13 +21,28 @@ func (c *Catalog) movedOutOfSight(doc vault.Doc) (end vault.Entry, log []vault.R
 	}
 	if end, err = c.Vault.Stat(doc.Scope, doc.Resource, item.ID{}); vault.Unknown(err) && c.hasMovedAway(doc) {
 		return end, nil, err
-	} else if end.Action != document.MovedAway {
-		return end, nil, nil
-	} else if _, readsThere := c.Vault.Successor(end); readsThere {
+	} else if end.Action != document.MovedAway || c.readsWhereItWent(end) {
 		return end, nil, nil
 	}
 	log, err = c.Vault.Log(doc.Scope, doc.Resource)
 	return end, log, err
+}
+
+// readsWhereItWent reports whether this device reads the place where a document's moves have ended, whatever has been erased there since.
+// An erasure can take the document, or the version which proved that the move made it.
+func (c *Catalog) readsWhereItWent(end vault.Entry) bool {
+	for passed := map[vault.Doc]bool{}; end.Action == document.MovedAway; {
+		next, _ := c.Vault.MovedTo(end)
+		if next == (vault.Doc{}) || passed[next] {
+			break
+		}
+		trail := c.Vault.Trail(next)
+		if trail.Fate != vault.FateUnseen {
+			return true
+		}
+		passed[next], end = true, trail.Current
+	}
+	return false
 }
 
 // ShownComments returns a test of whether this device's user may be shown what someone said about a document at some time.
