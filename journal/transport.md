@@ -60,4 +60,4 @@ Every connection is TCP with mutual TLS 1.3, and a peer's identity is its device
 `harborline-sync` is [the sync protocol](../docs/reference/protocol.md). `harborline-mesh` carries the directory and mail. A dial of a person's device names none, and means sync. Peers whose [levels](../docs/reference/upgrades.md) are too far apart report that one of them must upgrade: `status` names those that it dialled, and counts the devices of its spaces that called.
 
 Each dial of a DNS name looks it up. If that takes over 250 ms or the nameserver fails, the dial uses the last answer, and the look-up goes on for the next dial.
-If the machine has no route to an IPv4 address, the dial looks up `ipv4only.arpa` to learn the network's NAT64 prefix, and goes through that.
+If the machine has no route to an IPv4 address, or a public one is silent for a second, the dial looks up `ipv4only.arpa` to learn the network's NAT64 prefix, and goes through that.

@@ -46,6 +46,7 @@ const (
 	maxNames     = 4096                   // whose last answers are kept
 	promptLookUp = 250 * time.Millisecond // after this, a dial uses the last answer
 	headStart    = 250 * time.Millisecond // of each of a name's addresses on the next
+	directStart  = time.Second            // of an IPv4 address on its translation by NAT64
 )
 
 // Falling back to a bridge.
