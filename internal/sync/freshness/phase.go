@@ -57,6 +57,10 @@ func (c *Copy) proven(s Situation) bool {
 	if s.any(func(p Peer) bool { return p.Progress == Announced }) {
 		return false
 	}
+	// With the records of every other device, nobody is left who could have more.
+	if len(s.Members) > 0 && s.all(s.Members, func(p Peer) bool { return p.Progress >= Agreed }) {
+		return true
+	}
 	// Where no lease is needed, a colleague's word will do once the hosts have had their time.
 	return !s.leased() && (s.Others == 0 || s.any(Peer.testifies) && (s.Voters.Len() == 0 || c.past(s, c.awake.Add(StartWait))))
 }

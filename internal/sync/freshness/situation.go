@@ -33,6 +33,8 @@ type Situation struct {
 	Forked bool
 	// Others counts the other live devices that hold what is asked about, up to two.
 	Others int
+	// Members are the live devices of a space without hosts. Only a copy that is [Unproven] needs them.
+	Members []identity.DeviceID
 	// Admins are the live devices of the space's owners and admins. Only a host that is no witness needs them.
 	// For a lone host that is known to have lost its store, they take in everyone else who can remove a member.
 	Admins []identity.DeviceID

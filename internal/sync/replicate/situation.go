@@ -35,6 +35,9 @@ func (sg *standing) situation(sc *history.Scope) freshness.Situation {
 		if st.Voters.Len() <= 1 || st.Lease == 0 {
 			st.Others = sg.others(sc)
 		}
+		if len(called)+st.Voters.Len() == 0 && s.fresh.Phase() == freshness.Unproven {
+			st.Members = s.graph.Members()
+		}
 		if s.host && !s.fresh.Proven() {
 			st.Admins, st.Standby = s.graph.Admins(), s.graph.PossibleStandby()
 			if st.Voters.Len() == 1 && s.fresh.Phase() == freshness.Unproven && (sg.hostedBefore || s.pending.knewHosts) {
