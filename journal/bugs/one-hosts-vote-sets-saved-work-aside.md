@@ -15,4 +15,16 @@ A host that finds only a minority's votes ahead of its own date shows that date 
 
 **Cost.** Nothing on the path of a write, or in a removal that all hosts hear together. After such a split, each witness sends each other host one signed date for each write that no lease had followed.
 
-**What is left.** A witness that restarts before it hears of the removal no longer tells the others so. The write is then late unless its author brings that host's receipt.
+## A witness that restarts
+
+**How it showed.** One of the two hosts crashed as the partition healed, and the notes stayed late for good.
+
+**Causes.** A host that had restarted left its own clock's reading out of the date that it showed, and with it the mark of a witness. A witness showed its word only to the hosts that were connected when it ruled. And a word that had a verdict was never counted again.
+
+**Fix.** Being a witness takes no clock, so the whole date is shown, with no claim of its age. `history/fellows.go` counts each witness's word once in each run of a judge, apart from the verdicts, and a witness shows its word on each new connection to a host until the write counts. The second count uses no clock and signs no verdict, so a restart cannot turn late work into a dispute.
+
+**Test.** `TestWhatMostHostsSavedCountsThoughWitnessesRestart` has four orders of restarts, and all failed before. `TestAWitnessThatRestartsDoesNotMakeLateWorkCount` passes with and without the fix.
+
+**Cost.** A host that holds its own date for a late write has one more hearing after each start.
+
+**What is left.** While the second witness is down the write is shown as late. Nobody else can know that that host had not voted.

@@ -63,8 +63,8 @@ func (b Ballot) blockedBy(some []Host) bool {
 	return 2*in > size
 }
 
-// waitedFor reports whether the cut cannot have been confirmed without a witness among some dates. That takes no clock.
-func (b Ballot) waitedFor(dates []Date) bool {
+// WaitedFor reports whether the cut cannot have been confirmed without a witness among some dates. That takes no clock.
+func (b Ballot) WaitedFor(dates []Date) bool {
 	var witnesses []Host
 	for _, d := range dates {
 		// If the hosts have changed, that must not have been possible without it either.
@@ -98,7 +98,7 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 	if signer := held.Date.Readings[0].Host; held.Date.Witness && slices.Contains(b.Hosts, signer) {
 		later = []Host{signer}
 	}
-	if b.waitedFor(append(slices.Clip(held.Others), held.Date)) {
+	if b.WaitedFor(append(slices.Clip(held.Others), held.Date)) {
 		return Before
 	}
 	verdict, witness, allOrdered := Before, slices.Clone(later), true

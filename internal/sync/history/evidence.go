@@ -36,6 +36,8 @@ type Evidence struct {
 	// AskedAt is set while there is something to show or to judge. A host judges under a lease that began later,
 	// so that it knows of every revocation that matters, and has just compared its clock.
 	AskedAt time.Time
+	// called is set while some receipt is for the other hosts, and recalled if one of those may have come in reach.
+	called, recalled bool
 	// Witnessed are the versions for which witness.go has made a receipt.
 	Witnessed map[item.ID]bool
 }
@@ -63,6 +65,8 @@ type DatedReceipt struct {
 	askedAbout bool
 	// forFellows is set on a host's own, once the other hosts need it as a witness's word.
 	forFellows bool
+	// counted has the items for which this process has counted it as one.
+	counted map[item.ID]bool
 	// ruleBy is set once a judge has put off its verdict for want of votes.
 	ruleBy time.Time
 	// Due is set once an author of its items is known to be revoked, and ShownOn are the channels that have had it since.
@@ -253,13 +257,18 @@ func (ev *Evidence) afterRevocation() {
 }
 
 // Reconsider follows anything that may let a receipt be shown or judged.
-func (ev *Evidence) Reconsider() { ev.consider(ev.List...) }
+func (ev *Evidence) Reconsider() {
+	if ev.recalled = ev.called; ev.recalled {
+		ev.Space.effects.WakeIn(0)
+	}
+	ev.consider(ev.List...)
+}
 
 // consider follows a change that bears only on some receipts.
 func (ev *Evidence) consider(receipts ...*DatedReceipt) {
 	s := ev.Space
 	signs := sync.OnceValue(s.SignsAsHost)
-	if ev.AskedAt.IsZero() && !slices.ContainsFunc(receipts, func(r *DatedReceipt) bool { return r.Due && (!signs() || len(ev.undecided(r)) > 0) }) {
+	if ev.AskedAt.IsZero() && !slices.ContainsFunc(receipts, func(r *DatedReceipt) bool { return r.Due && (!signs() || len(ev.undecided(r)) > 0 || ev.isUncounted(r)) }) {
 		return
 	}
 	if s.effects.WakeIn(0); ev.AskedAt.IsZero() {
@@ -294,6 +303,9 @@ func (ev *Evidence) Tick() {
 		s.Arrivals.PassOnRevoked()
 		ev.afterRevocation()
 	}
+	if ev.recalled {
+		ev.showFellows()
+	}
 	switch began, held := s.LeaseBegan(); {
 	case ev.AskedAt.IsZero():
 	case !s.auth.Host() && s.HearsEvidence():
@@ -314,9 +326,9 @@ func (ev *Evidence) Shows(r *DatedReceipt) bool {
 	return r.forFellows || r.Due && !ev.Space.SignsAsHost()
 }
 
-// Age returns how long ago a receipt's date was, if it has one.
+// Age returns how long ago a receipt's date was, if it has one. A witness that has restarted claims none, since its clock may have been reset.
 func (r *DatedReceipt) Age(n *Node) time.Duration {
-	if r.Date.IsZero() {
+	if r.Date.IsZero() || r.forFellows && r.Date.Readings[0].Run != n.process.ClockRun() {
 		return 0
 	}
 	return n.process.Clock().Sub(r.At)

@@ -58,11 +58,14 @@ func (ev *Evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 			}
 		}
 	}
+	h.countWitnesses()
 	s.askAbout(h.doubted)
 	for _, sc := range h.proven {
 		sc.RecountAndTell(sc.InTime())
 	}
-	h.callWitnesses(dated)
+	if ev.called {
+		s.effects.ShowEvidence(ev)
+	}
 	if h.adjourns(dated) {
 		ev.AskedAt = asked
 		return
@@ -71,44 +74,6 @@ func (ev *Evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	ev.drop(func(r *DatedReceipt) bool { return h.needless[r] })
 	if !signed || s.auth.Host() && slices.ContainsFunc(slices.Concat(dated, undated), func(o outcome) bool { return o.open }) {
 		ev.AskedAt = s.n.process.Now().Add(1)
-	}
-}
-
-// isWitness reports whether a receipt is a present host's word that it had not voted for any cut which it did not know of.
-func (h *hearing) isWitness(r *DatedReceipt) bool {
-	return r.Date.Witness && h.space.auth.Graph().IsHost(r.Signer)
-}
-
-func (h *hearing) noteWitnesses() {
-	for _, r := range h.space.Evidence.List {
-		if r.Due && h.isWitness(r) && !r.Date.IsZero() && r.Date.Readings[0].Host == clocks.HostOf(r.Signer) && !h.space.auth.Doubts(r.Signer) {
-			for _, id := range r.IDs {
-				collect.Put(&h.witnessed, id, append(h.witnessed[id], r))
-			}
-		}
-	}
-}
-
-// witnessesOf returns the dates of an item's witnesses that count against a revocation.
-func (h *hearing) witnessesOf(e *Entry, revocation authority.RecordID) (dates []clocks.Date) {
-	for _, r := range h.witnessed[e.ID] {
-		if e.Scope.believes(r.Signer, revocation) {
-			dates = append(dates, r.Date)
-		}
-	}
-	return dates
-}
-
-// callWitnesses shows the other hosts this one's own dates that a minority's votes came before. They do the same, so each can count the witnesses.
-func (h *hearing) callWitnesses(outcomes []outcome) {
-	s, some := h.space, false
-	for _, o := range outcomes {
-		if o.split && o.receipt.Signer == s.n.self && h.isWitness(o.receipt) {
-			o.receipt.forFellows, some = true, true
-		}
-	}
-	if some {
-		s.effects.ShowEvidence(&s.Evidence)
 	}
 }
 
@@ -152,39 +117,52 @@ func (h *hearing) votedAlone(b clocks.Ballot) bool {
 		slices.ContainsFunc(b.Votes, func(v clocks.Vote) bool { return v.Host == clocks.HostOf(n.self) && v.Run == n.process.ClockRun() })
 }
 
-func (h *hearing) weigh(r *DatedReceipt, e *Entry) outcome {
-	s, out, held := h.space, outcome{receipt: r, entry: e}, clocks.Held{Date: r.Date}
-	held.Date.Witness = h.isWitness(r)
-	held.Borrowed = !r.Date.IsZero() && r.Date.Readings[0].Host != clocks.HostOf(r.Signer)
-	if !r.claimed.IsZero() {
-		held.Claimed = h.present.Now.Add(r.claimed.Sub(s.n.process.Now()))
+func (h *hearing) held(r *DatedReceipt) clocks.Held {
+	held := clocks.Held{Date: r.Date, Borrowed: !r.Date.IsZero() && r.Date.Readings[0].Host != clocks.HostOf(r.Signer)}
+	if held.Date.Witness = h.space.Evidence.isWitness(r); !r.claimed.IsZero() {
+		held.Claimed = h.present.Now.Add(r.claimed.Sub(h.space.n.process.Now()))
 	}
+	return held
+}
+
+func (h *hearing) ballotOn(revocation authority.RecordID) clocks.Ballot {
+	if _, known := h.ballots[revocation]; !known {
+		collect.Put(&h.ballots, revocation, h.space.ballotOn(revocation))
+	}
+	return h.ballots[revocation]
+}
+
+// prove notes that an item is older than a revocation.
+func (h *hearing) prove(e *Entry, d Deadline) {
+	collect.Put(&h.space.Evidence.before, precedence{e.ID, d.Revocation}, true)
+	h.proven = append(collect.Remove(h.proven, e.Scope), e.Scope)
+}
+
+func (h *hearing) weigh(r *DatedReceipt, e *Entry) outcome {
+	s, out, held := h.space, outcome{receipt: r, entry: e}, h.held(r)
 	for _, d := range h.deadlinesOf(e) {
 		if d.metBy(e) {
 			continue
-		} else if _, known := h.ballots[d.Revocation]; !known {
-			collect.Put(&h.ballots, d.Revocation, s.ballotOn(d.Revocation))
 		}
-		order := clocks.Before
+		order, ballot := clocks.Before, h.ballotOn(d.Revocation)
 		switch {
-		case e.Ref <= d.Had && h.votedAlone(h.ballots[d.Revocation]), r.Signer != e.Signer.Device && h.witnessedBefore(e.Scope, r, d):
+		case e.Ref <= d.Had && h.votedAlone(ballot), r.Signer != e.Signer.Device && h.witnessedBefore(e.Scope, r, d):
 		case !e.Scope.believes(r.Signer, d.Revocation) && !s.auth.BelievesReplaced(r, d):
 			order = clocks.NotBefore
 		case r.Date.Before != d.Revocation || s.auth.Graph().Record(d.Revocation).Signer() != r.Signer:
 			held.Others = h.witnessesOf(e, d.Revocation)
-			order = h.present.Judge(held, h.ballots[d.Revocation])
+			order = h.present.Judge(held, ballot)
 		}
 		if s.auth.Doubts(r.Signer) { // Its appointment may yet be confirmed.
 			order = min(order, clocks.Open)
 		}
 		if order == clocks.Before {
-			collect.Put(&s.Evidence.before, precedence{e.ID, d.Revocation}, true)
-			h.proven = append(collect.Remove(h.proven, e.Scope), e.Scope)
+			h.prove(e, d)
 		} else {
-			out.late, out.open = out.late || h.present.After(held, h.ballots[d.Revocation]), out.open || order == clocks.Open
-			out.forGood = out.forGood || clocks.AfterForGood(held.Date, h.ballots[d.Revocation])
-			out.split = out.split || h.present.Split(held, h.ballots[d.Revocation])
-			out.early = out.early || h.awaitsVote(h.ballots[d.Revocation])
+			out.late, out.open = out.late || h.present.After(held, ballot), out.open || order == clocks.Open
+			out.forGood = out.forGood || clocks.AfterForGood(held.Date, ballot)
+			out.split = out.split || h.present.Split(held, ballot)
+			out.early = out.early || h.awaitsVote(ballot)
 		}
 	}
 	return out

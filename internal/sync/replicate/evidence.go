@@ -78,7 +78,7 @@ func toShow(ev *history.Evidence, r *history.DatedReceipt) []*protocol.Dated {
 	if r.Signer != n.self || date.IsZero() || date.Readings[0].Host != clocks.HostOf(n.self) {
 		return []*protocol.Dated{r.Dated}
 	}
-	if date.Readings[0].Run != n.clockRun() {
+	if date.Readings[0].Run != n.clockRun() && !r.IsForFellows() {
 		date.Readings, date.Witness = date.Readings[1:], false
 	}
 	return spaceOf(ev.Space).withRunKeysCopy(protocol.SignDated(n.cfg.Device, date, r.IDs))
