@@ -138,7 +138,8 @@ func TestAnyMembersDeviceBringsASuspensionIntoASpaceWithoutHosts(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		ana.Stop()
-		must(c.suspend(sam))(t)
+		done, err := c.suspend(sam)
+		wantUnheard(t, done, err)
 		time.Sleep(30 * time.Second)
 		cy.Write("hostless:a", "after", client.Local) // Cy is on no list, and hears from a reader who is.
 		bo.AwaitText("hostless:a", "after")

@@ -37,7 +37,7 @@ func (p *Peer) wireMembers(files members.Files) error {
 	}
 	*p.enforcer = members.Enforcer{
 		Device: p.device, Mesh: p.mesh, Node: p.node, Life: p.life, Ledger: p.ledger, Due: p.enforcer.Due,
-		Joined: p.Members.Joined, Hosted: p.hostedAndKept, IsListedAgain: p.Members.IsListedAgain,
+		IsEveryday: p.Self.IsEveryday(), Hosted: p.hostedAndKept, IsListedAgain: p.Members.IsListedAgain,
 	}
 	p.Access.Lifts, p.Spaces.MemberList = p.Members.Lifts, p.Members.Joined
 	p.Joining.OwnListing, p.Joining.Vouches = p.Members.OwnListing, p.Members.Vouches
@@ -70,6 +70,7 @@ func (p *Peer) tellMembers(e replicate.Event) {
 	}
 	if (e.Kind == replicate.RecordsAdded || e.Kind == replicate.FreshnessChanged) && p.Self.IsEveryday() { // A space without hosts catches up and is not current.
 		p.Teams.Due.Mark(e.Space)
+		p.mesh.Restate()
 		if e.Kind == replicate.FreshnessChanged && p.Members.OwesFollowing(e.Space) {
 			p.upkeep.Mark(e.Space)
 		}

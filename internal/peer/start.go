@@ -382,7 +382,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 	config.MembersOnly = func() bool { return p.home.Settings.Get().MembersOnly }
 	config.Health, config.Releases = p.Monitor.Answer, p.Releases
 	config.Exposure, config.EndedPlaces, config.OnMembers = p.enforcer.Exposure, p.Teams.EndedPlaces, p.heardOfMembers
-	config.Credentials, config.NetworkHealth = p.credentials, p.healthForKeeper
+	config.Credentials, config.NetworkHealth, config.Serves = p.credentials, p.healthForKeeper, p.Members.Serves
 	config.AnswerInquiries = func(inquiries [][]byte) []gate.Fingerprint { return p.node.Window().Answer(inquiries, p.device.ID()) }
 	config.ShowRosters = func(queries [][]byte) [][]byte { return p.node.Window().Rosters(queries, p.device.ID()) }
 	config.PublicUnder = func(prefix gate.Prefix) []gate.Fingerprint { return p.node.Window().Under(prefix, p.device.ID()) }

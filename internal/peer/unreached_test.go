@@ -51,7 +51,8 @@ func TestADeviceThatWasAwaySendsASuspendedPersonNothingInASpaceWithoutHosts(t *t
 			if writer == "the owner" {
 				bo = ana
 			}
-			must(c.suspend(sam))(t)
+			_, err := c.suspend(sam)
+			wantCode(t, err, client.CodeTimeout)
 			listen := bo.Config.Listen
 			bo.Config.Network, bo.Config.Listen = unplugged{}, "off"
 			secret := bo.Start().Write("hostless:secret", "after", client.Local)

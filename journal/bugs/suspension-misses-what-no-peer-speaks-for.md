@@ -14,11 +14,27 @@
 
 **Cost.** Only a member who has a space without hosts pays: one ping of the home peer when a connection to another device opens. Where dials of the community peers hang, that connection waits for 10 s. In virtual time the first delivery then took 11 s, where it had taken 2 ms. After a provider is written off, `offboard` exits 3 for up to a week unless its peers are expelled.
 
-**What is left.** A device that reaches the person and no community peer cannot hear, and nor can the device of someone who is not on the list. `e2e/known/cut_off_device_misses_suspension.py` shows the first. These ways out were weighed, and not built.
+## Exit 0 for a space that nobody had asked
 
-| Option | Why not |
+**How it showed.** Two people in a space without hosts could reach each other and no community peer. `offboard` exited 0, and one read what the other wrote a minute later. The model tester "tops" then found that a confined device served the person even while it was online, since it had no list.
+
+**Cause.** Nothing in the network knew that the space existed, so unknown was taken for none.
+
+| Option | Verdict |
 |---|---|
 | Serve a space without hosts only under a lease on the list | Such spaces are for working with no community peer in reach |
-| Have devices tell their home peers who is in such spaces, so that `offboard` can wait for them | It gives away who works with whom, and one closed laptop keeps a suspension pending for good |
 | Never exit 0 | The exit code would then say nothing |
-| Have a guest's device follow the list of its space | It could be done. A device keeps one list, and much takes having it for being a member |
+| Each device says only that it has such a space | Any closed laptop among 60,000 would keep every suspension pending |
+| The person's own device says so | It is the one device that cannot be trusted |
+| One note for each space, which any of its devices closes | A second colleague who is cut off with the person still serves them |
+| **Each device says whom it serves** | Chosen |
+
+**Fix.** A member's device leaves a statement with its person's home peers. It has a tag for each person whom the device serves in a space that follows the list and has no host in the network. A tag is a hash of the device's key and a key that the members' secret gives for that person, which the keeper's poll brings. The suspension is pending while a statement from before it has the tag. The device takes the tag out once its removal of the person is confirmed, and a retired device's statement counts for nothing. A peer that has a matching statement compares it with the person's present home peers, so an old copy holds nothing up.
+
+A device that has joined no list borrows the suspensions of the list that its space follows, and brings them in as any other does. A guest is shown no listings, so its device leaves to the members' a grant that is older than the space's following.
+
+**Test.** `served_test.go` in `internal/peer`. Two older tests expected exit 0 while such a device was off, and now expect 3.
+
+**Cost.** A device with such a space sends one request when it attaches and when its colleagues change, and its home peer sends two. No other device sends anything. A colleague's closed laptop keeps `offboard` at exit 3, though the suspension takes effect everywhere else. The keeper is told what kind of device is awaited and not whose, since that would show who worked with the person. Home peers learn how many people a device serves in such spaces, and an operator who is a member can work out who. A confined device has no secret, so any of its home peers can. `follow-list off` avoids all that.
+
+**What is left.** A device that has reached no community peer since it learned of the grant has told nobody, and the network then looks just as it would with no such grant. A guest's device leaves no statement, or any stranger could keep a suspension pending.

@@ -56,6 +56,14 @@ func (s Secret) Open(e *Entry) string {
 	return strings.TrimRight(string(name), "\x00")
 }
 
+// ServedKey stands for a person where a device tells its home peers whom it serves. Those are shown it only once the person is suspended.
+type ServedKey [32]byte
+
+// ServedKey returns a person's.
+func (s Secret) ServedKey(person identity.PersonID) ServedKey {
+	return ServedKey(s.derive("served", string(person[:])))
+}
+
 // Tags returns a keyed hash of the start of each of a text's first words, in order.
 func (s Secret) Tags(text string) (tags []uint32) {
 	all := words(text)

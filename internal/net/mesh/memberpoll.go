@@ -30,7 +30,12 @@ const (
 	Regranted
 	// Trusted is one that has the person as a trustee.
 	Trusted
+	// Unheard is a member's device that serves the person where no host reports, and has yet to say that it has stopped.
+	Unheard
 )
+
+// IsSettled reports whether there is nothing left to wait for.
+func (e Exposure) IsSettled() bool { return e&(Unconfirmed|Unheard) == 0 }
 
 // Tally is the outcome of a poll.
 type Tally struct {
@@ -45,6 +50,8 @@ type pollQuery struct {
 	_      struct{} `cbor:",toarray"`
 	Person identity.PersonID
 	Number uint64
+	// Key finds the person in devices' statements.
+	Key memberlist.ServedKey
 	// Nonce tells a keeper's poll from their earlier ones. Each further Round of it asks only the peers that have yet to confirm.
 	Nonce, Round uint64
 }
@@ -150,7 +157,7 @@ func (ms *members) askPeers(ctx context.Context, q pollQuery, confirmed map[iden
 		if a.Tally == nil {
 			continue
 		}
-		if total.Answered, total.Exposure = total.Answered+1, total.Exposure|a.Tally.Exposure; a.Tally.Exposure&Unconfirmed == 0 {
+		if total.Answered, total.Exposure = total.Answered+1, total.Exposure|a.Tally.Exposure; a.Tally.Exposure.IsSettled() {
 			confirmed[peer] = a.Tally.Exposure
 		}
 	}
@@ -164,16 +171,18 @@ func (ms *members) report(q pollQuery) Tally {
 	ms.with(func(l *memberlist.List) { list, number = l.ID(), l.Suspensions(q.Person) })
 	if number == 0 || number < q.Number {
 		return Tally{Exposure: Unconfirmed}
-	} else if ms.mesh.config.Exposure == nil {
-		return Tally{}
 	}
-	return Tally{Exposure: ms.mesh.config.Exposure(list, q.Person, number)}
+	left := ms.mesh.custody.exposure(q)
+	if ms.mesh.config.Exposure != nil {
+		left |= ms.mesh.config.Exposure(list, q.Person, number)
+	}
+	return Tally{Exposure: left}
 }
 
 // SuspensionPoll returns a function that has this keeper's home peer take a person's last suspension to every community peer, and returns what they say.
 // Each later call asks only those that have yet to confirm it.
-func (m *Mesh) SuspensionPoll(person identity.PersonID) func(context.Context) (Tally, error) {
-	q := pollQuery{Person: person, Nonce: rand.Uint64()}
+func (m *Mesh) SuspensionPoll(person identity.PersonID, key memberlist.ServedKey) func(context.Context) (Tally, error) {
+	q := pollQuery{Person: person, Key: key, Nonce: rand.Uint64()}
 	return func(ctx context.Context) (Tally, error) {
 		m.members.with(func(l *memberlist.List) { q.Number = l.Suspensions(person) })
 		q.Round++

@@ -42,6 +42,8 @@ type membersQuery struct {
 	Line bool `cbor:"8,keyasint,omitempty"`
 	// Order is a member's, and has the home peer put it to a mint. The signatures come in Entries.
 	Order *tokenOrder `cbor:"9,keyasint,omitempty"`
+	// State is a member's device's, or is passed on between its home peers.
+	State *statement `cbor:"10,keyasint,omitempty"`
 }
 
 type membersAnswer struct {
@@ -52,6 +54,8 @@ type membersAnswer struct {
 	Line     []memberlist.ID     `cbor:"5,keyasint,omitempty"`
 	// Health answers a poll that is about no person.
 	Health []byte `cbor:"6,keyasint,omitempty"`
+	// Later answers a statement that is not the last.
+	Later *statement `cbor:"7,keyasint,omitempty"`
 }
 
 // members is this peer's copy of the list.
@@ -65,6 +69,8 @@ type members struct {
 
 	mu   sync.Mutex
 	list *memberlist.List // nil until there is one
+	// borrowed names the list, if this device has not joined it.
+	borrowed memberlist.ID
 	// unsaved is set while the file of listings lacks some.
 	unsaved bool
 	// tried are the two digests after the last comparison with a home peer. If they differ, another would not help.
@@ -82,8 +88,8 @@ func openMembers(m *Mesh) *members {
 	if m.config.Role == RoleCommunity {
 		ms.part = memberlist.Whole
 	}
-	ms.catchUp = job{tasks: &m.tasks, work: func(ctx context.Context) { _ = m.SyncMembers(ctx) }, rest: m.timing.settle} // The next ping asks again.
-	ms.saveListings = m.saving(func() { _ = ms.save(memberlist.Listing) })                                               // It logs, and gossip brings them back.
+	ms.catchUp = job{tasks: &m.tasks, work: func(ctx context.Context) { ms.fetchBorrowed(ctx); _ = m.SyncMembers(ctx) }, rest: m.timing.settle} // The next ping asks again.
+	ms.saveListings = m.saving(func() { _ = ms.save(memberlist.Listing) })                                                                      // It logs, and gossip brings them back.
 	for _, kind := range []memberlist.Kind{memberlist.Suspension, memberlist.Listing} {
 		for _, raw := range slices.Concat(readCache[[][][]byte](m, ms.path(kind))...) {
 			if e, err := memberlist.ParseTrusted(raw); err == nil && ms.list == nil {
@@ -98,12 +104,16 @@ func openMembers(m *Mesh) *members {
 }
 
 // path names the file of the listings, or else that of the charters and the suspensions.
-// A community peer's may be the only copies, so they lie beside its roster, which a backup has.
 func (ms *members) path(kind memberlist.Kind) string {
-	name, config := "keepers", &ms.mesh.config
 	if kind == memberlist.Listing {
-		name = "listings"
+		return ms.pathOf("listings")
 	}
+	return ms.pathOf("keepers")
+}
+
+// pathOf places a file. A community peer's may be the only copies, so they lie beside its roster, which a backup has.
+func (ms *members) pathOf(name string) string {
+	config := &ms.mesh.config
 	if ms.part == memberlist.Whole && config.RosterFile != "" {
 		return config.RosterFile + "." + name
 	}
@@ -113,6 +123,9 @@ func (ms *members) path(kind memberlist.Kind) string {
 func (ms *members) save(kind memberlist.Kind) error {
 	ms.saving.Lock()
 	defer ms.saving.Unlock()
+	if ms.isBorrowed() {
+		return nil
+	}
 	var entries []*memberlist.Entry
 	ms.with(func(l *memberlist.List) {
 		if kind != memberlist.Listing {
@@ -227,6 +240,7 @@ func (ms *members) changed() error {
 }
 
 func (ms *members) tell() {
+	ms.mesh.Restate()
 	if told := ms.mesh.config.OnMembers; told != nil {
 		told()
 	}
@@ -254,14 +268,9 @@ func (ms *members) followed() memberlist.Part {
 // heard follows a home peer's digest.
 func (ms *members) heard(l *link, theirs uint64) {
 	l.members.Store(theirs)
-	if ms.followed() == memberlist.Whole || l.noticesOnly {
-		return
+	if ms.followed() != memberlist.Whole && !l.noticesOnly && ms.lags(theirs) {
+		ms.catchUp.kick()
 	}
-	ms.with(func(list *memberlist.List) {
-		if own := list.Digest(memberlist.Core); theirs != own && theirs != 0 && ms.tried != [2]uint64{theirs, own} {
-			ms.catchUp.kick()
-		}
-	})
 }
 
 func askAboutMembers(ctx context.Context, call caller, q *membersQuery) (*membersAnswer, error) {
@@ -396,6 +405,8 @@ func (ms *members) answer(ctx context.Context, asker identity.DeviceID, device *
 		return m.minter.passOn(ctx, device.Person(), q), nil
 	case q.Order != nil:
 		return m.minter.sign(q.Order), nil
+	case q.State != nil:
+		return m.custody.answer(device, *q.State), nil
 	case q.Report != nil && isPeer:
 		a.Tally = new(ms.report(*q.Report))
 	case refused != 0:
@@ -405,7 +416,16 @@ func (ms *members) answer(ctx context.Context, asker identity.DeviceID, device *
 }
 
 // MemberList calls f with this peer's copy of the list, and reports whether it has one. f must be quick, and must not keep the list.
-func (m *Mesh) MemberList(f func(*memberlist.List)) bool { return m.members.with(f) }
+func (m *Mesh) MemberList(f func(*memberlist.List)) bool {
+	ms := m.members
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	has := ms.list != nil && ms.borrowed == memberlist.ID{}
+	if has {
+		f(ms.list)
+	}
+	return has
+}
 
 // KeepMemberList has this peer keep the list that starts with a charter, or with nil none.
 // It gives up another list, or with the same one what it has of that, only if it is to replace.
@@ -418,6 +438,9 @@ func (m *Mesh) KeepMemberList(first *memberlist.Entry, replace bool) (err error)
 		}
 	}
 	ms.mu.Lock()
+	if ms.borrowed != (memberlist.ID{}) {
+		ms.list, ms.borrowed = nil, memberlist.ID{}
+	}
 	old := ms.list
 	if old == nil || replace {
 		ms.list, ms.tried = fresh, [2]uint64{}
@@ -475,18 +498,12 @@ func (m *Mesh) SyncMembers(ctx context.Context) error {
 // MembersCurrent reports whether this device has the charters and the suspensions that its home peer last spoke of.
 func (m *Mesh) MembersCurrent() bool {
 	l := m.resident.current()
-	return l != nil && l.members.Load() != 0 && l.members.Load() == m.members.digestFor(outline)
+	return l != nil && !m.members.isBorrowed() && l.members.Load() != 0 && l.members.Load() == m.members.digestFor(outline)
 }
 
 // AwaitMembers returns once this device has the suspensions that a home peer had at some time, or has sought one in vain since then.
 func (m *Mesh) AwaitMembers(ctx context.Context, asOf time.Time) error {
-	compared := func(l *link) (done bool) {
-		m.members.with(func(list *memberlist.List) {
-			theirs, own := l.members.Load(), list.Digest(memberlist.Core)
-			done = theirs == 0 || theirs == own || m.members.tried == [2]uint64{theirs, own}
-		})
-		return done
-	}
+	compared := func(l *link) bool { return !m.members.lags(l.members.Load()) }
 	for pause := time.Millisecond; !m.resident.check(asOf, compared); pause = min(2*pause, m.timing.settle) {
 		if err := await.Sleep(ctx, pause); err != nil {
 			return err

@@ -108,6 +108,8 @@ type Config struct {
 
 	// Exposure, if set, says what a suspended person still has in a community peer's spaces.
 	Exposure func(list memberlist.ID, person identity.PersonID, suspension uint64) Exposure
+	// Serves, if set, says whom a device serves in the spaces that follow its list, and none of whose hosts reports to a keeper.
+	Serves func(reports func(host identity.DeviceID) bool) []Served
 	// EndedPlaces, if set, answers [Mesh.AskAboutPlaces].
 	EndedPlaces func(team [32]byte, places [][32]byte) (ended [][32]byte, hosted bool)
 	// OnMembers, if set, is told when the charters or the suspensions of the list of members may have changed. It must not wait.
@@ -173,13 +175,14 @@ type Mesh struct {
 	refresher     refresher
 	uncarried     atomic.Pointer[uncarried] // the latest
 
-	members  *members
-	profile  *profile
-	resident *resident
-	inbox    *inbox
-	outbox   *outbox
-	calls    atomic.Int32  // splices taken
-	ringing  *rate.Limiter // paces the splices made
+	members   *members
+	declarant *declarant
+	profile   *profile
+	resident  *resident
+	inbox     *inbox
+	outbox    *outbox
+	calls     atomic.Int32  // splices taken
+	ringing   *rate.Limiter // paces the splices made
 
 	// Only a community peer has these.
 	roster     *roster
@@ -190,6 +193,7 @@ type Mesh struct {
 	gossiper   *gossiper
 	minter     *minter
 	vouched    *vouched
+	custody    *custody
 	callbacks  *callbacks
 	office     *postOffice
 	relay      *relay
@@ -220,6 +224,7 @@ func Open(config Config) (_ *Mesh, err error) {
 	m.noteListed(m.savedView)
 	m.saveDirectory = m.saving(m.writeDirectory)
 	m.profile, m.outcasts, m.members = openProfile(m), openOutcasts(m), openMembers(m)
+	m.declarant = openDeclarant(m)
 	m.resident = &resident{mesh: m, wake: await.NewBell(), ready: make(chan struct{}), searching: rate.NewLimiter(rate.Every(m.timing.retry/2), homeCount)}
 	m.inbox = &inbox{mesh: m}
 	m.inbox.work = job{tasks: &m.tasks, work: m.inbox.drain}
@@ -228,7 +233,7 @@ func Open(config Config) (_ *Mesh, err error) {
 	}
 	m.seeds.added = m.resident.wake
 	if config.Role == RoleCommunity {
-		m.minter, m.vouched = openMinter(m), openVouched(m)
+		m.minter, m.vouched, m.custody = openMinter(m), openVouched(m), openCustody(m)
 		if err := m.openCommunity(); err != nil {
 			return nil, err
 		}

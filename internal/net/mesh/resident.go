@@ -122,7 +122,9 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 	moving := backoff{ceiling: m.timing.retry}
 	for !l.broken.Load() && l.followDirectory(ctx) == nil {
 		if v := m.directory.view(); v != outcastsOf || time.Now().After(outcastsAt) {
-			m.outcasts.learn(ctx, l.call)
+			if m.outcasts.learn(ctx, l.call); v != outcastsOf || m.declarant.owed.Load() {
+				m.Restate()
+			}
 			outcastsOf, outcastsAt = v, time.Now().Add(lookoutPings*m.timing.ping)
 		}
 		if !time.Now().Before(pingAt) {

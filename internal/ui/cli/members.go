@@ -372,7 +372,6 @@ func describeSuspension(line func(string, ...any), s client.Suspension) {
 		line("%s is suspended, and the community peers are being told.", who)
 	case client.SuspensionDone:
 		line("%s is suspended. The network's %s confirmed it.", who, count(s.Peers, "community peer"))
-		line("A space without hosts that you are not in cannot be asked. They lose it once another member's device there is online.")
 	default:
 		line("Spaces that you are not in were not looked at.")
 	}

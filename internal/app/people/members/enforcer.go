@@ -33,8 +33,8 @@ type Enforcer struct {
 	Life   *lifetime.Lifetime
 	Ledger *records.Ledger
 
-	// Joined returns the list that this person has joined, or zero.
-	Joined func() memberlist.ID
+	// IsEveryday is set on a person's device, unless it acts as an alias.
+	IsEveryday bool
 	// Hosted returns the spaces that a community peer has taken on, and not dropped. After a restore it may have nothing else of them.
 	Hosted func() []authority.SpaceID
 	// IsListedAgain reports whether someone who was suspended is known to be a member now.
@@ -65,7 +65,8 @@ func (e *Enforcer) Run(ctx context.Context) {
 		case <-e.Due.Due():
 		}
 		changed, fresh := e.Due.Take(e.Node.Spaces), map[identity.PersonID]uint64{}
-		e.Mesh.MemberList(func(l *memberlist.List) {
+		e.listFor(changed)
+		e.Mesh.SuspensionList(func(l *memberlist.List) {
 			if l.Digest(memberlist.Core) == digest {
 				return
 			}
@@ -163,7 +164,7 @@ func (e *Enforcer) bringIn(ctx context.Context, d debt) error {
 	var list memberlist.ID
 	var number uint64
 	var proof []byte
-	e.Mesh.MemberList(func(l *memberlist.List) { list, number, proof = l.ID(), l.Suspensions(d.person), l.Prove(d.person) })
+	e.Mesh.SuspensionList(func(l *memberlist.List) { list, number, proof = l.ID(), l.Suspensions(d.person), l.Prove(d.person) })
 	if e.isUndone(ctx, d, number) {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/identity/memberlist"
 	"harborline/internal/net/mesh"
 )
 
@@ -14,22 +15,30 @@ import (
 func (s *Service) withoutHosts(person identity.PersonID) (left mesh.Exposure, unsettled []string) {
 	list, number := s.Joined(), s.Suspensions(person)
 	for _, space := range s.Node.Spaces() {
-		var in mesh.Exposure
-		var follows, shared bool
+		var hostless, follows bool
 		_ = s.Node.Graph(space, func(g *authority.Graph) { // One that has not arrived names nobody.
-			if len(g.Hosts()) == 0 && g.Membership(s.Device.ID()) == authority.Member {
-				in, follows, shared = exposureIn(g, list, person, number), g.Following() == list, g.CountMembers(2) > 1
-			}
+			hostless, follows = len(g.Hosts()) == 0 && g.Membership(s.Device.ID()) == authority.Member, g.Following() == list
 		})
-		if in == 0 && !follows || s.Catalog.Deleted(catalog.RootOf(space)) {
+		if !hostless || s.Catalog.Deleted(catalog.RootOf(space)) {
 			continue
 		}
-		left |= in &^ mesh.Unconfirmed
-		pending := shared && slices.ContainsFunc(s.Ledger.PendingIn(space), func(r *authority.Record) bool { return r.IsCut() && r.Person() == person })
-		if in&mesh.Unconfirmed != 0 || pending || follows && s.Access.MayLackGrants(space, person) != nil {
+		in := s.exposureHere(space, list, person, number)
+		if left |= in &^ mesh.Unconfirmed; in&mesh.Unconfirmed != 0 || follows && s.Access.MayLackGrants(space, person) != nil {
 			unsettled = append(unsettled, s.Catalog.ScopePath(catalog.RootOf(space)))
 		}
 	}
 	slices.Sort(unsettled)
 	return left, unsettled
+}
+
+// exposureHere says what a person has in one of this device's spaces, given the number of their last suspension.
+func (s *Service) exposureHere(space authority.SpaceID, list memberlist.ID, person identity.PersonID, number uint64) (in mesh.Exposure) {
+	var shared bool
+	_ = s.Node.Graph(space, func(g *authority.Graph) { // One that has gone names nobody.
+		in, shared = exposureIn(g, list, person, number), g.CountMembers(2) > 1
+	})
+	if shared && slices.ContainsFunc(s.Ledger.PendingIn(space), func(r *authority.Record) bool { return r.IsCut() && r.Person() == person }) {
+		in |= mesh.Unconfirmed
+	}
+	return in
 }

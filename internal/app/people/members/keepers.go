@@ -79,7 +79,7 @@ func (s *Service) Suspend(ctx context.Context, req schema.SuspendRequest) (schem
 	}
 	if _, err := s.Lifts(ctx, person); schema.CodeOf(err) == schema.CodeForbidden {
 		hostless, _ := s.withoutHosts(person)
-		if tally, err := s.Mesh.SuspensionPoll(person)(ctx); err != nil || (tally.Exposure|hostless)&mesh.Regranted == 0 {
+		if tally, err := s.poll(person)(ctx); err != nil || (tally.Exposure|hostless)&mesh.Regranted == 0 {
 			return s.awaitSuspension(ctx, person, req.Waiting)
 		}
 	} else if err != nil {
@@ -104,6 +104,14 @@ func (s *Service) Suspend(ctx context.Context, req schema.SuspendRequest) (schem
 		WithHint("the other keepers are being asked; one of them accepts it under `harborline members`, or runs this same command")
 }
 
+func (s *Service) poll(person identity.PersonID) func(context.Context) (mesh.Tally, error) {
+	m, err := s.membership()
+	if err != nil {
+		return func(context.Context) (mesh.Tally, error) { return mesh.Tally{}, err }
+	}
+	return s.Mesh.SuspensionPoll(person, m.Secret.ServedKey(person))
+}
+
 func (s *Service) enactSuspension(ctx context.Context, e *memberlist.Entry, w schema.Waiting) (schema.Suspension, error) {
 	if err := s.Mesh.KeepSuspension(e); err != nil {
 		return schema.Suspension{}, explain(err)
@@ -121,7 +129,7 @@ func (s *Service) awaitSuspension(ctx context.Context, person identity.PersonID,
 	}
 	ctx, cancel := s.Life.Bound(ctx, cmp.Or(time.Duration(w.Timeout), pollWait))
 	defer cancel()
-	poll := s.Mesh.SuspensionPoll(person)
+	poll := s.poll(person)
 	var hostless mesh.Exposure
 	var unsettled []string
 	for out.State != schema.SuspensionDone && ctx.Err() == nil {
@@ -130,7 +138,7 @@ func (s *Service) awaitSuspension(ctx context.Context, person identity.PersonID,
 		} else if ctx.Err() == nil {
 			failure = err
 		}
-		if hostless, unsettled = s.withoutHosts(person); tally.Exposure&mesh.Unconfirmed == 0 && tally.Answered == tally.Peers && len(unsettled) == 0 {
+		if hostless, unsettled = s.withoutHosts(person); tally.Exposure.IsSettled() && tally.Answered == tally.Peers && len(unsettled) == 0 {
 			out.State = schema.SuspensionDone
 		} else {
 			_ = await.Sleep(ctx, pollPause) // The loop ends with ctx.
@@ -148,6 +156,9 @@ func (s *Service) awaitSuspension(ctx context.Context, person identity.PersonID,
 	case len(unsettled) > 0:
 		return out, schema.Errorf(schema.CodeTimeout, "the suspension is not yet confirmed in these spaces of yours, which have no hosts: %s", input.Clip(strings.Join(unsettled, ", "))).
 			WithHint("each needs another of its devices online, and all that can let people in; run this again then")
+	case tally.Exposure&mesh.Unheard != 0:
+		return out, schema.Errorf(schema.CodeTimeout, "the suspension is not yet confirmed in a space that has no host in this network: a member's device that shares it with them has not answered, and may still serve them").
+			WithHint("ask those who worked with them to bring each of their devices online, or to retire any that they no longer use; run this again then")
 	}
 	return out, schema.Errorf(schema.CodeTimeout, "the suspension is confirmed in every space of %d community peers, but %d did not answer and may host others", tally.Answered, tally.Peers-tally.Answered).
 		WithHint("those take it up when they are back, and `harborline network health` names them; if one has left for good, two operators end the wait with `harborline network expel`")

@@ -19,7 +19,10 @@ import (
 
 // Clear returns once this device may sync with a peer that it has reached. With no home peer in reach it goes by the list that it has.
 func (e *Enforcer) Clear(ctx context.Context, peer identity.DeviceID) error {
-	list := e.Joined()
+	if !e.IsEveryday {
+		return nil
+	}
+	list := e.listFor(e.Node.Spaces())
 	if list == (memberlist.ID{}) {
 		return nil
 	}
@@ -39,6 +42,23 @@ func (e *Enforcer) Clear(ctx context.Context, peer identity.DeviceID) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// listFor returns the list whose suspensions this device brings in, or zero. One that has joined none
+// borrows that of the first of some spaces which has no hosts.
+func (e *Enforcer) listFor(spaces []authority.SpaceID) (list memberlist.ID) {
+	if !e.IsEveryday {
+		return list
+	}
+	for list = e.Mesh.BorrowMemberList(list); list == (memberlist.ID{}) && len(spaces) > 0; spaces = spaces[1:] {
+		_ = e.Node.Graph(spaces[0], func(g *authority.Graph) { // One that has not arrived is served to nobody.
+			if len(g.Hosts()) == 0 && g.Membership(e.Device.ID()) == authority.Member {
+				list = g.Following()
+			}
+		})
+		list = e.Mesh.BorrowMemberList(list)
+	}
+	return list
 }
 
 // peopleWithoutHosts returns who else is in each of this device's spaces that follow a list and have no hosts.
@@ -67,7 +87,7 @@ func (e *Enforcer) peopleWithoutHosts(list memberlist.ID, peer identity.DeviceID
 // settleBefore brings in a person's suspension, if the space owes one and that may end a peer's access. A device that is not known may be theirs.
 func (e *Enforcer) settleBefore(ctx context.Context, d debt, peer identity.DeviceID) error {
 	var number uint64
-	if e.Mesh.MemberList(func(l *memberlist.List) { number = l.Suspensions(d.person) }); number == 0 {
+	if e.Mesh.SuspensionList(func(l *memberlist.List) { number = l.Suspensions(d.person) }); number == 0 {
 		return nil
 	}
 	turn := -1

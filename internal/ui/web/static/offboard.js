@@ -36,7 +36,7 @@ export function describeSuspension({ state, peers, answered, left }) {
     possible: () => h('p', 'They would also be suspended from every space that follows the list of members. Those whom they let in there would lose that access too, apart from a team that has another lead there.'),
     proposed: () => banner('warn', 'They keep their access in other spaces until a second keeper agrees. The other keepers are being asked.'),
     signed: () => banner('warn', `They are suspended, but that is not yet confirmed in every space. ${answered} of ${peers || 'the'} community peers have answered. It spreads by itself, and removing them again shows how far it has come.`),
-    done: () => banner(left.length ? 'note' : 'good', 'They are suspended. Every community peer has confirmed it. A space without hosts that you are not in cannot be asked. They lose it once another member’s device there is online.'),
+    done: () => banner(left.length ? 'note' : 'good', 'They are suspended. Every community peer has confirmed it.'),
   };
   return [said[state](), left.map((text) => banner('warn', text))];
 }
