@@ -33,6 +33,8 @@
 
 A device that has joined no list borrows the suspensions of the list that its space follows, and brings them in as any other does. A guest is shown no listings, so its device leaves to the members' a grant that is older than the space's following.
 
+The new test failed in about one run of 30. A member's listing had reached only the peer that was then expelled, so the others refused his statement. A statement now comes with the listing.
+
 **Test.** `served_test.go` in `internal/peer`. Two older tests expected exit 0 while such a device was off, and now expect 3.
 
 **Cost.** A device with such a space sends one request when it attaches and when its colleagues change, and its home peer sends two. No other device sends anything. A colleague's closed laptop keeps `offboard` at exit 3, though the suspension takes effect everywhere else. The keeper is told what kind of device is awaited and not whose, since that would show who worked with the person. Home peers learn how many people a device serves in such spaces, and an operator who is a member can work out who. A confined device has no secret, so any of its home peers can. `follow-list off` avoids all that.

@@ -113,7 +113,11 @@ func (d *declarant) tell(ctx context.Context, people []stated) error {
 			}
 			d.last = next
 		}
-		a, err := m.askHome(ctx, &membersQuery{State: &statement{Chain: m.config.Device.Chain().Marshal(), Serial: d.last.Serial, People: people}})
+		q := &membersQuery{State: &statement{Chain: m.config.Device.Chain().Marshal(), Serial: d.last.Serial, People: people}}
+		if shown := m.credentialsFor(ctx, [32]byte{}); shown != nil && shown.Listing != nil { // The gossip may not have brought it.
+			q.Put = [][]byte{shown.Listing}
+		}
+		a, err := m.askHome(ctx, q)
 		if err != nil || a.Later == nil {
 			return err
 		}
