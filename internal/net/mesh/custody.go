@@ -50,6 +50,17 @@ type stated struct {
 	Left       Exposure
 }
 
+// custodyQuery has a statement, from its device or from another of its home peers. Or else it has the key that finds a poll's person in statements.
+type custodyQuery struct {
+	State *statement           `cbor:"1,keyasint,omitempty"`
+	Key   memberlist.ServedKey `cbor:"2,keyasint,omitzero"`
+}
+
+// custodyAnswer says that a statement is kept, unless it has a later one. An earlier release sends none.
+type custodyAnswer struct {
+	Later *statement `cbor:"1,keyasint,omitempty"`
+}
+
 // servedTag goes by the person's own key on a confined device, which lacks the members' secret.
 func servedTag(person identity.PersonID, key memberlist.ServedKey, by identity.Chain) digest {
 	if by.IsConfined() {
@@ -113,15 +124,17 @@ func (d *declarant) tell(ctx context.Context, people []stated) error {
 			}
 			d.last = next
 		}
-		q := &membersQuery{State: &statement{Chain: m.config.Device.Chain().Marshal(), Serial: d.last.Serial, People: people}}
+		q := &membersQuery{custody: &custodyQuery{State: &statement{Chain: m.config.Device.Chain().Marshal(), Serial: d.last.Serial, People: people}}}
 		if shown := m.credentialsFor(ctx, [32]byte{}); shown != nil && shown.Listing != nil { // The gossip may not have brought it.
 			q.Put = [][]byte{shown.Listing}
 		}
 		a, err := m.askHome(ctx, q)
-		if err != nil || a.Later == nil {
-			return err
+		if err != nil || a.custody == nil {
+			return cmp.Or(err, errProtocol)
+		} else if a.custody.Later == nil {
+			return nil
 		}
-		later = a.Later.Serial
+		later = a.custody.Later.Serial
 	}
 	return errProtocol
 }
@@ -175,11 +188,11 @@ func (c *custody) answer(from *identity.Chain, s statement) *reply {
 	} else if from != nil {
 		c.share(latest)
 	}
-	a := new(membersAnswer)
+	a := new(custodyAnswer)
 	if latest.Serial > s.Serial || !slices.Equal(latest.People, s.People) {
 		a.Later = &latest.statement
 	}
-	return &reply{Members: a}
+	return &reply{Members: new(membersAnswer), Custody: a}
 }
 
 // keep stores a statement unless it has a later one, and returns the one that stands. A retired device's last word is that it serves nobody.
@@ -234,15 +247,15 @@ func (c *custody) save() error {
 
 // share leaves a statement with its person's other home peers, and takes any later one that they have.
 func (c *custody) share(s keptStatement) {
-	m, q := c.mesh, &membersQuery{State: &s.statement}
+	m, q := c.mesh, &membersQuery{custody: &custodyQuery{State: &s.statement}}
 	m.members.with(func(l *memberlist.List) { q.List = l.ID() })
 	for _, home := range m.directory.view().homes(s.by.Person()) {
 		if home.key() == m.config.Device.ID() || home.down() {
 			continue
 		}
 		m.tasks.start(func(ctx context.Context) {
-			if a, err := askAboutMembers(ctx, m.pool.to(home.seed()), q); err == nil && a.Later != nil {
-				_, _ = c.keep(keptStatement{statement{Chain: s.Chain, Serial: a.Later.Serial, People: a.Later.People}, s.by}) // The next poll asks again.
+			if a, err := askAboutMembers(ctx, m.pool.to(home.seed()), q); err == nil && a.custody != nil && a.custody.Later != nil {
+				_, _ = c.keep(keptStatement{statement{Chain: s.Chain, Serial: a.custody.Later.Serial, People: a.custody.Later.People}, s.by}) // The next poll asks again.
 			}
 		})
 	}
@@ -255,7 +268,7 @@ func (c *custody) exposure(q pollQuery) (left Exposure) {
 	all := slices.Collect(maps.Values(c.kept))
 	c.mu.Unlock()
 	for _, s := range all {
-		tag := servedTag(q.Person, q.Key, s.by)
+		tag := servedTag(q.Person, q.key, s.by)
 		at := slices.IndexFunc(s.People, func(p stated) bool { return p.Tag == tag })
 		if at < 0 || c.mesh.office.isRetired(s.by) {
 			continue

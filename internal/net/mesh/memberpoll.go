@@ -50,8 +50,8 @@ type pollQuery struct {
 	_      struct{} `cbor:",toarray"`
 	Person identity.PersonID
 	Number uint64
-	// Key finds the person in devices' statements.
-	Key memberlist.ServedKey
+	// key travels as [custodyQuery.Key].
+	key memberlist.ServedKey
 	// Nonce tells a keeper's poll from their earlier ones. Each further Round of it asks only the peers that have yet to confirm.
 	Nonce, Round uint64
 }
@@ -134,7 +134,7 @@ func (p *poll) isDone() bool {
 
 // askPeers asks every community peer that has not confirmed yet, and adds those that now do.
 func (ms *members) askPeers(ctx context.Context, q pollQuery, confirmed map[identity.DeviceID]Exposure) Tally {
-	m, query := ms.mesh, &membersQuery{Report: &q}
+	m, query := ms.mesh, &membersQuery{Report: &q, custody: &custodyQuery{Key: q.key}}
 	ms.with(func(l *memberlist.List) {
 		if query.List = l.ID(); l.Suspensions(q.Person) > 0 {
 			query.Put = [][]byte{l.LastSuspension(q.Person).Bytes()}
@@ -182,7 +182,7 @@ func (ms *members) report(q pollQuery) Tally {
 // SuspensionPoll returns a function that has this keeper's home peer take a person's last suspension to every community peer, and returns what they say.
 // Each later call asks only those that have yet to confirm it.
 func (m *Mesh) SuspensionPoll(person identity.PersonID, key memberlist.ServedKey) func(context.Context) (Tally, error) {
-	q := pollQuery{Person: person, Key: key, Nonce: rand.Uint64()}
+	q := pollQuery{Person: person, key: key, Nonce: rand.Uint64()}
 	return func(ctx context.Context) (Tally, error) {
 		m.members.with(func(l *memberlist.List) { q.Number = l.Suspensions(person) })
 		q.Round++
@@ -205,7 +205,7 @@ func (m *Mesh) PollHealth(ctx context.Context) ([]byte, error) {
 
 func (m *Mesh) awaitPoll(ctx context.Context, q pollQuery) (*membersAnswer, error) {
 	for {
-		if a, err := m.askHome(ctx, &membersQuery{Poll: &q}); err != nil || a.Tally != nil || a.Health != nil {
+		if a, err := m.askHome(ctx, &membersQuery{Poll: &q, custody: &custodyQuery{Key: q.key}}); err != nil || a.Tally != nil || a.Health != nil {
 			return a, err
 		} else if err := await.Sleep(ctx, 2*m.timing.hedge/pollShare); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -42,8 +43,8 @@ type membersQuery struct {
 	Line bool `cbor:"8,keyasint,omitempty"`
 	// Order is a member's, and has the home peer put it to a mint. The signatures come in Entries.
 	Order *tokenOrder `cbor:"9,keyasint,omitempty"`
-	// State is a member's device's, or is passed on between its home peers.
-	State *statement `cbor:"10,keyasint,omitempty"`
+	// custody travels beside it, as [request.Custody].
+	custody *custodyQuery
 }
 
 type membersAnswer struct {
@@ -54,8 +55,8 @@ type membersAnswer struct {
 	Line     []memberlist.ID     `cbor:"5,keyasint,omitempty"`
 	// Health answers a poll that is about no person.
 	Health []byte `cbor:"6,keyasint,omitempty"`
-	// Later answers a statement that is not the last.
-	Later *statement `cbor:"7,keyasint,omitempty"`
+	// custody travels beside it, as [reply.Custody].
+	custody *custodyAnswer
 }
 
 // members is this peer's copy of the list.
@@ -274,7 +275,7 @@ func (ms *members) heard(l *link, theirs uint64) {
 }
 
 func askAboutMembers(ctx context.Context, call caller, q *membersQuery) (*membersAnswer, error) {
-	r, err := call(ctx, &request{Members: q})
+	r, err := call(ctx, &request{Members: q, Custody: q.custody})
 	switch {
 	case errors.Is(err, errAbsent):
 		return nil, ErrListNotServed
@@ -283,6 +284,7 @@ func askAboutMembers(ctx context.Context, call caller, q *membersQuery) (*member
 	case r.Members == nil:
 		return nil, errProtocol
 	}
+	r.Members.custody = r.Custody
 	return r.Members, nil
 }
 
@@ -354,7 +356,7 @@ func (ms *members) compareBuckets(ctx context.Context, call caller, part memberl
 
 // answer serves another community peer, or with a chain an attached device.
 func (ms *members) answer(ctx context.Context, asker identity.DeviceID, device *identity.Chain, q *membersQuery) (*reply, error) {
-	m := ms.mesh
+	m, beside := ms.mesh, cmp.Or(q.custody, &custodyQuery{})
 	isPeer := device == nil && m.directory.view().find(asker) != nil && m.roster.believes(asker)
 	var same bool
 	has := ms.with(func(l *memberlist.List) { same = l.ID() == q.List || isPeer && q.List == memberlist.ID{} })
@@ -400,14 +402,16 @@ func (ms *members) answer(ctx context.Context, asker identity.DeviceID, device *
 	case !allowed:
 		return &reply{Refusal: errPolicy}, nil
 	case q.Poll != nil && device != nil:
+		q.Poll.key = beside.Key
 		a = ms.poll(ctx, asker, *q.Poll)
 	case q.Order != nil && device != nil:
 		return m.minter.passOn(ctx, device.Person(), q), nil
 	case q.Order != nil:
 		return m.minter.sign(q.Order), nil
-	case q.State != nil:
-		return m.custody.answer(device, *q.State), nil
+	case beside.State != nil:
+		return m.custody.answer(device, *beside.State), nil
 	case q.Report != nil && isPeer:
+		q.Report.key = beside.Key
 		a.Tally = new(ms.report(*q.Report))
 	case refused != 0:
 		return &reply{Refusal: refused}, nil

@@ -68,6 +68,8 @@ type request struct {
 	Members *membersQuery `cbor:"31,keyasint,omitempty"`
 	// Places asks a team's host which of some places in the team have ended.
 	Places *placesQuery `cbor:"32,keyasint,omitempty"`
+	// Custody goes with Members.
+	Custody *custodyQuery `cbor:"132,keyasint,omitempty"`
 }
 
 type comparison struct {
@@ -117,7 +119,8 @@ type reply struct {
 	MemberList uint64         `cbor:"30,keyasint,omitempty"`
 	Members    *membersAnswer `cbor:"31,keyasint,omitempty"`
 	// Ended answers Places.
-	Ended [][32]byte `cbor:"32,keyasint,omitempty"`
+	Ended   [][32]byte     `cbor:"32,keyasint,omitempty"`
+	Custody *custodyAnswer `cbor:"132,keyasint,omitempty"`
 }
 
 // push is what a home peer tells an attached device unasked.

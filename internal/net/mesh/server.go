@@ -74,6 +74,7 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 				device = &attached.chain
 			}
 			var r *reply
+			q.Members.custody = q.Custody
 			if r, err = m.members.answer(ctx, c.Peer(), device, q.Members); err == nil {
 				err = send(c, r)
 			}

@@ -268,7 +268,9 @@ func (ev *Evidence) Reconsider() {
 func (ev *Evidence) consider(receipts ...*DatedReceipt) {
 	s := ev.Space
 	signs := sync.OnceValue(s.SignsAsHost)
-	if ev.AskedAt.IsZero() && !slices.ContainsFunc(receipts, func(r *DatedReceipt) bool { return r.Due && (!signs() || len(ev.undecided(r)) > 0 || ev.isUncounted(r)) }) {
+	if ev.AskedAt.IsZero() && !slices.ContainsFunc(receipts, func(r *DatedReceipt) bool {
+		return r.Due && (!signs() || len(ev.undecided(r)) > 0 || ev.isUncounted(r))
+	}) {
 		return
 	}
 	if s.effects.WakeIn(0); ev.AskedAt.IsZero() {
