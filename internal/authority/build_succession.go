@@ -78,10 +78,32 @@ func (g *Graph) CarryOver(signer *identity.Device, enacted []*Record) ([]*Record
 	return records, err
 }
 
-// UndoesHosts reports whether the records of [Graph.Enact] would put the roster in force out of it (rule 18).
-func (g *Graph) UndoesHosts(enacted []*Record) (bool, error) {
+// Undoing is what a succession would undo only because it was proposed earlier.
+type Undoing struct {
+	// Hosts, Policy and Following are set if the roster (rule 18), the policy (rule 14) or the list (rule 21) in force would be another.
+	Hosts, Policy, Following bool
+	// Removed are its new owners who have lost access since.
+	Removed []identity.PersonID
+}
+
+// UndoneBy says what the records of [Graph.Enact] would undo.
+func (g *Graph) UndoneBy(enacted []*Record) (Undoing, error) {
 	after, err := g.with(enacted)
-	return err == nil && after.Roster().ID() != g.Roster().ID(), err
+	if err != nil {
+		return Undoing{}, err
+	}
+	was, will := g.Policy(), after.Policy()
+	u := Undoing{
+		Hosts:     after.Roster().ID() != g.Roster().ID(),
+		Policy:    was.Hosts != will.Hosts || !slices.Equal(was.Among, will.Among) || !slices.Equal(was.Replaceable, will.Replaceable),
+		Following: after.Following() != g.Following(),
+	}
+	for _, person := range enacted[0].Owners() {
+		if g.Undoes(Offer{Seen: enacted[0].Past()}, Terms{To: Audience{Person: person}, Scope: g.Space().Root(), Level: Admin}) {
+			u.Removed = append(u.Removed, person)
+		}
+	}
+	return u, nil
 }
 
 // with returns a copy of the graph that has some more records.

@@ -42,7 +42,7 @@ func (p *Peer) wireMembers(files members.Files) error {
 	p.Access.Lifts, p.Spaces.MemberList = p.Members.Lifts, p.Members.Joined
 	p.Joining.OwnListing, p.Joining.Vouches = p.Members.OwnListing, p.Members.Vouches
 	p.Invitations.Enlist, p.Invitations.Welcomed = p.Members.Enlist, p.Members.Welcomed
-	p.Operator.Hosting = p.Hosting
+	p.Operator.Hosting, p.Owners.LiftsIn = p.Hosting, p.Access.LiftsIn
 	return p.Members.Resume()
 }
 

@@ -6,6 +6,7 @@ package owners
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ type Service struct {
 	OwnKey func(secret string) (*identity.Recovery, error)
 	// IsAliasSpace reports whether a space belongs to one of this identity's aliases.
 	IsAliasSpace func(space authority.SpaceID) bool
+	// LiftsIn refuses someone who is suspended from a space.
+	LiftsIn func(ctx context.Context, space authority.SpaceID, person identity.PersonID, passedOn bool) (uint64, error)
 	// Inherit takes a source's space over, under a new alias.
 	Inherit func(context.Context, Estate, schema.Waiting) (schema.OwnerChange, error)
 }
@@ -99,7 +102,9 @@ func (s *Service) Propose(ctx context.Context, req schema.OwnersRequest) (schema
 		return schema.OwnerChange{}, err
 	}
 	p, err := s.propose(space, charter, cards)
-	if err != nil || req.DryRun {
+	if err != nil {
+		return schema.OwnerChange{}, err
+	} else if err := s.checkNewOwners(ctx, p); err != nil || req.DryRun {
 		return s.describe(p), err
 	}
 	if key != nil && s.decides(space, key.Person()) {
@@ -249,21 +254,55 @@ func (s *Service) Apply(ctx context.Context, req schema.ApplyRequest) (schema.Ow
 	if out := s.describe(p); len(out.Awaits) > 0 {
 		return schema.OwnerChange{}, errAwaits(out)
 	}
+	if err := s.checkNewOwners(ctx, p); err != nil {
+		return schema.OwnerChange{}, err
+	}
+	for i, card := range p.cards {
+		if !s.Self.IsAlias { // A device may have been retired since, and another linked.
+			p.cards[i], _ = s.Reach.RefreshCard(ctx, card)
+		}
+	}
 	return s.handOverAndEnact(ctx, p, req.Offline, req.Waiting)
 }
 
-// sign returns the records that put a proposal into force. One that has not seen the hosts which a leaving owner chose would undo that choice.
-// With offline it may, or an owner could keep their seat by choosing again after each proposal.
+// sign returns the records that put a proposal into force. It refuses one that would undo a choice or a removal which it has not seen.
+// With offline it may, or an owner could keep their seat by making another after each proposal.
 func (s *Service) sign(g *authority.Graph, p proposal, offline bool) ([]*authority.Record, error) {
 	all, err := g.Enact(s.Device, p.record, p.approvals, p.cards)
 	if err != nil || offline {
 		return all, err
 	}
-	if undoes, err := g.UndoesHosts(all); err != nil || !undoes {
-		return all, err
+	var since string
+	switch undone, err := g.UndoneBy(all); {
+	case err != nil:
+		return nil, err
+	case len(undone.Removed) > 0:
+		since = fmt.Sprintf("%.12s, who is to be an owner, has been removed, suspended or given less", undone.Removed[0])
+	case undone.Hosts:
+		since = "an owner who is to leave has chosen other hosts"
+	case undone.Policy:
+		since = "an owner who is to leave has changed how hosts are replaced"
+	case undone.Following:
+		since = "an owner who is to leave has changed whether the space follows the list of members"
+	default:
+		return all, nil
 	}
-	return nil, schema.Errorf(schema.CodeConflict, "nothing was changed: an owner who is to leave has chosen other hosts since that was proposed, and this would undo that").
-		WithHint("propose it again to keep them; if you do not trust them, pass --offline, and the space goes back to the hosts that it had")
+	return nil, schema.Errorf(schema.CodeConflict, "nothing was changed: %s since that was proposed, and this would undo that", since).
+		WithHint("propose it again, as things are now; if an owner who is to leave does that to hold the change up, pass --offline")
+}
+
+// checkNewOwners refuses a change that would let in someone whom the keepers have suspended. The space need never have known them.
+func (s *Service) checkNewOwners(ctx context.Context, p proposal) error {
+	space := p.record.Space()
+	added, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]identity.PersonID, error) {
+		return slices.DeleteFunc(slices.Clone(p.record.Owners()), func(person identity.PersonID) bool { return slices.Contains(g.Owners(), person) }), nil
+	})
+	for _, person := range added {
+		if err == nil {
+			_, err = s.LiftsIn(ctx, space, person, false)
+		}
+	}
+	return err
 }
 
 // enact adds the succession, unless it is held already, and waits until it is confirmed.
