@@ -122,6 +122,7 @@ func (r deviceRetireCmd) chooseLeases(ctx context.Context, e *env, review client
 
 func describeReview(line func(string, ...any), review client.Retirement) {
 	line("Device %s is to be locked out of %s.", short(review.Device), count(len(review.Spaces), "space"))
+	line("Invitations and sources' links that it made stop working if they are still unused. Nobody who has one is told, so give them new ones.")
 	describeCustody(line, review)
 	for _, d := range review.Also {
 		if d.This {

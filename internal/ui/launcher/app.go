@@ -64,6 +64,8 @@ type Standing struct {
 	RunsPeer  bool `json:"runs_peer"`
 	Protected bool `json:"protected"`
 	Autostart bool `json:"autostart"`
+	// Home is the directory, for someone who has to start again.
+	Home string `json:"home"`
 }
 
 // Standing looks afresh each time, since a command may have made the identity or started the peer.
@@ -76,7 +78,7 @@ func (a *App) Standing(ctx context.Context) Standing {
 func (a *App) standing(ctx context.Context) Standing {
 	entry, _ := LoginEntry(a.config.Home) // setting it reports a failure
 	h, err := home.Open(a.config.Home)
-	s := Standing{Stage: web.Stopped, RunsPeer: a.run.isLive(), Protected: err == nil && h.Protected(), Autostart: entry.Enabled()}
+	s := Standing{Stage: web.Stopped, RunsPeer: a.run.isLive(), Protected: err == nil && h.Protected(), Autostart: entry.Enabled(), Home: a.config.Home}
 	if a.run != nil && !s.RunsPeer && err == nil {
 		err = a.run.err
 	}

@@ -8,7 +8,7 @@ import { settled } from './files.js';
 import { noteFocus } from './focus.js';
 import { mentions } from './mention.js';
 import { Passages } from './passages.js';
-import { aboutAccess, fromStore, isMe, listen, live, may, scopeOf, update } from './store.js';
+import { aboutAccess, fromStore, isMe, listen, live, may, scopeOf, store, update } from './store.js';
 import { button, checkbox, dialog, field, onSubmit, toast } from './ui.js';
 import { newComment, unfinished, unfinishedAt } from './unfinished.js';
 import { count, explain, stateChip, subject, when } from './words.js';
@@ -275,7 +275,8 @@ export class CommentPanel {
     suggest({ target: { checked: suggests } });
     if (!suggests) words.value = passage?.quote ?? '';
     if (passage || !suggests) begun.quote = passage?.quote ?? '';
-    const readers = scopeOf(this.#at.scope)?.for_guest ? 'The team’s admins see it.' : 'Everyone who can read the document sees it.';
+    const readers = scopeOf(this.#at.scope)?.for_guest ? 'The team’s admins see it.'
+      : store.source_spaces.includes(scopeOf(this.#at.scope)?.space) ? 'The source’s page does not show comments, though their device gets them. To answer the source, write under Conversation.' : 'Everyone who can read the document sees it.';
     const made = await dialog({
       title: passage ? 'Comment on this passage' : 'Comment on the whole document',
       action: 'Comment',

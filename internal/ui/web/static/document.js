@@ -92,6 +92,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
       ]);
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
+        store.source_spaces.includes(scopeOf(scope).space) && banner('note', 'The source can read this, and all that you type in it. They are not shown comments.'),
         doc.deleted && !doc.held_back && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history and comments stay here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
         doc.disputed && banner('bad', `This document’s text is disputed: nobody can tell whether a change was made before or after its author’s device lost access. ${may('write', scope) ? 'Accept or decline it in the history.' : 'A writer has to choose.'}`, toHistory),
         doc.set_aside > 0 && !doc.disputed && may('write', scope) && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author’s device lost access'}. Nothing of that is in the document unless someone accepts it.`, toHistory),

@@ -8,6 +8,7 @@ import { locate } from './found.js';
 import { EditorView } from './libraries.js';
 import { previewer } from './preview.js';
 import { questionBanners } from './questions.js';
+import { followSelection } from './rendered.js';
 import { Sheet } from './sheet.js';
 import { aboutDocument, listen, may } from './store.js';
 import { button, checkbox } from './ui.js';
@@ -36,12 +37,13 @@ export function editor(el, pageSignal, doc, { showState, notText, heldBack, name
   const [source, preview] = [h('.source'), h('.rendered', rendered)];
   const panes = h('.panes', source, markdown && preview);
   const [notes, clashes, words, chip] = [h(''), h(''), h('span.muted.words'), h('span.floating-state')];
-  const render = markdown ? previewer(rendered, signal, doc) : () => {};
+  const render = markdown ? previewer(rendered, signal, doc, sought) : () => {};
   /** @type {keyof typeof notices | null} */
   let notice = null;
   let shownNotes = '';
   const sheet = new Sheet(source, signal, draft, { writable, extension: passages?.extension ?? [], undercut });
-  const layouts = markdown ? modes(panes, writable, may('comment', doc.scope)) : undefined;
+  const layouts = markdown ? modes(panes, writable, may('comment', doc.scope), () => passages?.unselect()) : undefined;
+  if (markdown) followSelection(rendered, sheet.view, signal);
   passages?.attach(sheet.view, signal, () => panes.dataset.mode === 'read' && layouts?.querySelector('button')?.click());
   const showConflicts = conflictBanners(clashes, signal, draft, writable ? (passage, wording) => sheet.replace(passage, wording) : undefined);
   const questions = h('');
@@ -125,11 +127,13 @@ export function editor(el, pageSignal, doc, { showState, notText, heldBack, name
  * @param {HTMLElement} panes
  * @param {boolean} writable
  * @param {boolean} selects whether the user works in the source, if only to comment
+ * @param {() => void} hidden is called when the source goes out of sight
  */
-function modes(panes, writable, selects) {
+function modes(panes, writable, selects, hidden) {
   const buttons = [['write', writable ? 'Write' : 'Source'], ['both', 'Both'], ['read', 'Preview']].map(([mode, label]) => button(label, () => choose(mode), { 'data-key': mode }));
   const choose = (/** @type {string} */ mode) => {
     panes.dataset.mode = mode;
+    if (mode === 'read') hidden();
     for (const b of buttons) b.ariaPressed = String(b.dataset.key === mode);
   };
   choose(!selects ? 'read' : matchMedia('(min-width: 1000px)').matches ? 'both' : 'write');

@@ -1,5 +1,6 @@
 // @ts-check
 // Shows whatever must come before the app: the first run, the passphrase, or a source's visit.
+import { startAgain } from './anew.js';
 import { call, shareSession } from './api.js';
 import { banner, empty, h } from './dom.js';
 import { firstRun } from './firstrun.js';
@@ -57,7 +58,6 @@ function startPeer({ protected: locked, failure }, done) {
     submit: ({ passphrase }) => call('unlock', { passphrase }).then(() => done(), (error) => {
       throw error.code === 'forbidden' ? new Error(error.message) : error; // its hint is for a new device
     }),
-    below: locked && h('details', h('summary', 'I have forgotten it'), h('p.muted',
-      'Nobody can reset it. Your spaces are safe on their hosts: on another computer, start Harborline and choose “I lost my computer”, with your recovery code.')),
+    below: locked && h('details', h('summary', 'I have forgotten it'), h('p.muted', 'Nobody can reset it. Your spaces are safe on their hosts.'), startAgain()),
   });
 }

@@ -20,11 +20,18 @@ export function takeHit(/** @type {{ resource: string }} */ doc) {
 const letter = /(?![\p{sc=Han}\p{sc=Hira}\p{sc=Kana}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}ʼ])[\p{L}\p{N}]/u.source;
 const edge = `(?:(?<!${letter})|(?!${letter}))`;
 
-/** @type {(text: string, words?: string) => { from: number, to: number } | undefined} */
-export function locate(text, words) {
-  const match = words && new RegExp(edge + words.replace(/[\\^$.*+?()[\]{}|]/g, '\\$&').replaceAll(' ', '\\s+') + edge, 'u').exec(text);
-  return match ? { from: match.index, to: match.index + match[0].length } : undefined;
+// What may stand between two words that read as neighbours: blanks, and Markdown's marks.
+const gap = /(?:\]\([^()\s]*\)|[\s*_~`>[])+/u.source;
+
+/** @type {(text: string, words?: string) => { from: number, to: number }[]} */
+export function locateAll(text, words = '') {
+  const each = words.trim().split(/\s+/).map((word) => word.replace(/[\\^$.*+?()[\]{}|]/g, '\\$&'));
+  if (!each[0]) return [];
+  return [...text.matchAll(new RegExp(edge + each.join(gap) + edge, 'gu'))].map((match) => ({ from: match.index, to: match.index + match[0].length }));
 }
+
+/** @type {(text: string, words?: string) => { from: number, to: number } | undefined} */
+export const locate = (text, words) => locateAll(text, words)[0];
 
 /** @type {(text: string, words?: string) => (string | Node)[]} */
 export function marked(text, words) {

@@ -1,4 +1,5 @@
 // The first page: what changed lately, or how to begin.
+import { startAgain } from './anew.js';
 import { call } from './api.js';
 import { findSpaces, isConfined, isRetired } from './devices.js';
 import { banner, empty, fill, h, link, named, opening } from './dom.js';
@@ -24,7 +25,7 @@ export function homePage(page, signal) {
     signal,
     when: aboutScope(),
     gap: 1000,
-    load: async () => [await call('recent'), readable(), anyLocked()],
+    load: async () => [await call('recent'), readable(), anyLocked(), isRetired()],
     failed: (error) => fill(body, banner('bad', explain(error))),
     draw: ([{ documents, left_out }, scopes, locked]) => fill(body, leftOut(left_out), documents.length
       ? h('ul.rows', documents.map((doc) => documentRow(doc, { detail: place(doc.scope) })))
@@ -46,7 +47,7 @@ const nothingToRead = (locked) => (locked
   ? empty('Only locked documents', 'This device does not have their keys.')
   : empty('No documents yet', 'Open a space to write or upload the first one.'));
 
-const retired = () => empty('This device has been retired', 'It is locked out of your spaces. If that was not your doing, use your recovery code on another computer.');
+const retired = () => empty('This device has been retired', 'It is locked out of your spaces. If that was not your doing, use your recovery code on another computer.', startAgain());
 
 const welcome = () => isConfined() ? empty('No space is here', 'This device has only the spaces that were chosen for it, once they have arrived and while you are in them.') : h('.cards',
   h('section.card', h('h2', 'Start a space'), h('p', 'A space holds a newsroom’s or a story’s documents. You decide who is in it, and nobody else can read it.'), primary('New space', newSpace, { drawing: 'plus' })),

@@ -1,6 +1,7 @@
 // Shows rendered Markdown. The server's HTML refers to nothing, and this decides what its links and pictures do.
 import { call } from './api.js';
 import { h, named } from './dom.js';
+import { showHit } from './rendered.js';
 import { aboutScope, live } from './store.js';
 import { dialog, toast } from './ui.js';
 import { picture, pictureType } from './viewer.js';
@@ -9,8 +10,8 @@ import { docHref, explain, folderOf } from './words.js';
 // The page's policy allows this one way from a string to markup.
 const trusted = globalThis.trustedTypes?.createPolicy('preview', { createHTML: (html) => html });
 
-/** Returns the function that shows a text in el. A document with no scope is an outsider's, and reaches no other. */
-export function previewer(el, signal, doc) {
+/** Returns the function that shows a text in el. A document with no scope is an outsider's, and reaches no other. It opens at the words sought. */
+export function previewer(el, signal, doc, sought = '') {
   const showPictures = gallery(el, signal, doc);
   let text = '';
   const reload = live({
@@ -22,6 +23,10 @@ export function previewer(el, signal, doc) {
     draw: ({ html }) => {
       el.innerHTML = trusted?.createHTML(html) ?? html;
       showPictures();
+      if (sought && html) {
+        showHit(el, sought);
+        sought = '';
+      }
       for (const span of el.querySelectorAll('[data-link]')) {
         const open = () => follow(span.dataset.link, doc);
         Object.assign(span, { role: 'link', tabIndex: 0, title: span.dataset.link, onclick: open, onkeydown: (e) => e.key === 'Enter' && (open(), false) });

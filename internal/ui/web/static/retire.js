@@ -10,7 +10,7 @@ import { allowance, count, grantee, list, when } from './words.js';
 
 /**
  * @typedef {import('./devices.js').Device} Device
- * @typedef {{grant: string, level: string}} Grant
+ * @typedef {{grant: string, level: string, person: string}} Grant
  * @typedef {{space: string, name?: string, grants: Grant[], names: Record<string, string>, lease?: {seconds: number}, stale?: boolean, record?: string}} Space
  * @typedef {{also: Device[], spaces: Space[], new_key?: boolean, pending?: string[], recovery: string, recovery_until?: string}} Retirement
  */
@@ -24,6 +24,7 @@ export async function retire(target) {
     action: 'Continue',
     body: [
       h('p', 'It is locked out of every space, and gets nothing new. What it holds already cannot be taken back.'),
+      h('p', 'Invitations and sources’ links that it made stop working if they are still unused. Nobody who has one is told, so give them new ones.'),
       target.linked_by !== store.me.device && recoveryField('It is needed unless this device linked that one.', { required: false }),
     ],
     submit: async ({ recovery }, closed) => ({ recovery, review: await call('device/retire', { device, recovery, dry_run: true }, closed) }),
@@ -69,7 +70,8 @@ const alsoRetired = (d) => banner('note', d.this ? 'It linked this device, which
 function spaceReview({ space, name = 'a space', grants, names, lease, stale }) {
   const choice = (/** @type {Grant} */ g) => {
     const control = select(g.grant, [['', 'Choose…'], ['keep', 'Keep'], ['end', 'Remove']], g.level === 'hold' ? 'keep' : '');
-    return field(named(`${grantee(g, names)} can ${allowance(g)}`), Object.assign(control, { required: true }));
+    const who = g.level === 'hold' ? `The host ${g.person.slice(0, 12)}` : grantee(g, store.source_spaces.includes(space) ? { ...names, [g.person]: names?.[g.person] || 'The source' } : names);
+    return field(named(`${who} can ${allowance(g)}`), Object.assign(control, { required: true }));
   };
   return [
     grants.length > 0 && [h('h3', 'It let these into ', named(name)), grants.map(choice)],

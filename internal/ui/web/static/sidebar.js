@@ -1,5 +1,5 @@
 // Search, the main pages, and the tree of spaces and groups.
-import { isConfined } from './devices.js';
+import { isConfined, isRetired } from './devices.js';
 import { avatar, fill, h, icon, link, named } from './dom.js';
 import { waiting } from './review.js';
 import { searchBox } from './search.js';
@@ -17,7 +17,7 @@ export function sidebar() {
     for (const a of links.querySelectorAll('a')) a.ariaCurrent = a.getAttribute('href') === here ? 'page' : null;
   };
   addEventListener('hashchange', mark);
-  fromStore(undefined, () => [store.scopes, store.spaces.map((s) => s.state), waiting()], () => {
+  fromStore(undefined, () => [store.scopes, store.spaces.map((s) => s.state), waiting(), isRetired()], () => {
     fill(
       links,
       link('#/', [icon('home'), 'Recent']),
@@ -29,8 +29,8 @@ export function sidebar() {
       link('#/settings', [icon('settings'), 'Settings']),
       h('h2', 'Spaces'),
       tree(),
-      !isConfined() && button('New space', newSpace, { style: '.plain', drawing: 'plus' }),
-      !isConfined() && button('Join with a link', () => joinSpace(), { style: '.plain', drawing: 'down' }),
+      !isConfined() && !isRetired() && button('New space', newSpace, { style: '.plain', drawing: 'plus' }),
+      !isConfined() && !isRetired() && button('Join with a link', () => joinSpace(), { style: '.plain', drawing: 'down' }),
     );
     mark();
   });

@@ -72,7 +72,7 @@ async function changePassphrase(hasOne) {
   if (changed) toast('Saved. Harborline may pause while it rewrites its files.');
 }
 
-async function stop() {
+export async function stop() {
   await call('quit');
   showAlone(empty('Harborline has stopped', 'You can close this tab.'));
 }

@@ -97,6 +97,9 @@ export function fromStore(signal, pick, draw) {
 /** Reports whether an error is of the whole app, which the shell shows, and not of one page. */
 export const isOutage = ({ code }) => ['closed', 'not_running', 'unauthorized'].includes(code);
 
+/** The peer does not answer while it restarts, as it does for a new passphrase. The app that runs it knows. */
+const isRestarting = () => call('stage').then(({ runs_peer }) => runs_peer, () => false);
+
 let asked = 0;
 let answered = 0;
 
@@ -104,7 +107,7 @@ export async function refresh() {
   const turn = ++asked;
   const change = await call('overview').then(
     (overview) => ({ ...overview, failure: null }),
-    (failure) => ({ failure }),
+    async (failure) => ({ failure: failure.code === 'not_running' && (await isRestarting()) ? { code: 'restarting' } : failure }),
   );
   if (turn < answered) return;
   answered = turn;

@@ -100,6 +100,7 @@ export const syncWords = { 'in sync': 'Up to date', comparing: 'Checking for cha
 const plainErrors = {
   no_key: 'This is here but still locked. It opens as soon as a colleague who can read it is online.',
   damaged: 'Part of this is damaged on this device. A good copy is being fetched.',
+  restarting: 'Harborline is restarting, and is back in a moment.',
   not_running: 'Harborline is not running on this device. Start it again.',
 };
 
