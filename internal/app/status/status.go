@@ -112,6 +112,10 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 	if network.BadCertificate != nil {
 		out.Problems = append(out.Problems, "no device can use this bridge, so renew its certificate: "+network.BadCertificate.Error())
 	}
+	if path, lost := r.Mesh.LostMemberList(); lost {
+		out.Problems = append(out.Problems, "the list of members in "+path+" is damaged, so this peer knows of no member and no suspension: "+
+			"it comes back from any community peer that has it; if none does, restore the file or run `harborline members serve LINK` again")
+	}
 	if problem := r.Reach.DialProblem(); problem != nil && !network.Attached {
 		out.Problems = append(out.Problems, problem.Message+": "+problem.Hint)
 	}

@@ -104,6 +104,10 @@ func (f *file) replace(note []byte) error {
 
 func (f *file) Amend(start []byte) bool {
 	_, err := f.kept.WriteAt(f.stamped(start), 0)
+	var stat unix.Stat_t
+	if err == nil && unix.Fstat(int(f.kept.Fd()), &stat) == nil && stat.Nlink == 0 { // systemd clears a user's shared memory when they log out.
+		err = os.ErrNotExist
+	}
 	if err != nil {
 		f.Keep(nil)
 	}

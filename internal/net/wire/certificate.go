@@ -3,6 +3,7 @@ package wire
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net"
 	"sync/atomic"
 
@@ -43,5 +44,19 @@ func (c *Certificate) Problem(address string) error {
 	own.AddCert(pair.Leaf)
 	host, _, _ := net.SplitHostPort(address)
 	_, err := pair.Leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: own})
+	if err == nil && lacksIssuer(pair) {
+		return errNoChain
+	}
 	return err
+}
+
+var errNoChain = errors.New("its file lacks the intermediate certificate, so give the full chain")
+
+// lacksIssuer reports whether a certificate stands alone, says where its issuer's can be fetched, and cannot do without that. Browsers fetch it, and devices do not.
+func lacksIssuer(pair *tls.Certificate) bool {
+	if len(pair.Certificate) > 1 || len(pair.Leaf.IssuingCertificateURL) == 0 {
+		return false
+	}
+	_, err := pair.Leaf.Verify(x509.VerifyOptions{})
+	return errors.As(err, new(x509.UnknownAuthorityError))
 }

@@ -61,8 +61,12 @@ func operatorRoutes() []route {
 				return p.Network.Admit(ctx, req)
 			}),
 		post("/v1/network/expel", "Sign for putting a member out of the network",
-			func(p *peer.Peer, ctx context.Context, req client.ExpelRequest) (client.NetworkPeer, error) {
-				return p.Network.Expel(ctx, req)
+			func(p *peer.Peer, ctx context.Context, req client.ExpelRequest) (expelled client.NetworkPeer, err error) {
+				err = p.Home().WithSpareRoom(func() error {
+					expelled, err = p.Network.Expel(ctx, req)
+					return err
+				})
+				return expelled, err
 			}),
 		post("/v1/network/write-off", "Sign that a provider is gone for good",
 			func(p *peer.Peer, ctx context.Context, req client.WriteOffRequest) ([]client.NetworkPeer, error) {

@@ -78,7 +78,7 @@ func (h *Home) saveSettings(s Settings) error {
 	t, unlock := h.lockTally()
 	defer unlock()
 	s.Write = max(h.settingsWrite, t.Writes[SettingsFile]) + 1
-	if err := h.writeSettings(s); err != nil {
+	if err := h.WithSpareRoom(func() error { return h.writeSettings(s) }); err != nil {
 		return err
 	}
 	h.settingsWrite, t.Safeguards = s.Write, s.safeguards()
