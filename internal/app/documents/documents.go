@@ -58,6 +58,7 @@ type Service struct {
 
 	// histories is what is remembered of the versions that imports have been compared with.
 	histories revival.Memory
+	outlining outlining
 	writing   await.Locks[documentKey]
 }
 
@@ -104,9 +105,12 @@ func (s *Service) get(doc schema.Doc, version string, kept bool) (*locate.Conten
 	if err != nil {
 		return nil, err
 	}
-	at, id, err := s.Finder.FindVersion(doc, version)
+	at, id, blanks, err := s.Finder.FindListed(doc, version)
 	if err != nil {
 		return nil, err
+	} else if blanks.Has(id) {
+		content, err := s.getBlanked(at, id, blanks, kept)
+		return content, locate.About(doc, err)
 	}
 	r, err := s.Vault.Open(at.Scope, at.Resource, id)
 	if err == nil {
@@ -120,7 +124,7 @@ func (s *Service) get(doc schema.Doc, version string, kept bool) (*locate.Conten
 		return nil, err
 	}
 	if kept {
-		if err := s.Handouts.NoteKept(r.Entry); err != nil {
+		if err := s.noteKept(r.Entry); err != nil {
 			return nil, err
 		}
 	}
