@@ -47,8 +47,11 @@ func TestAnEditThatWentOutWithTheNameLosesItThoughTheStoryIsDeleted(t *testing.T
 						d.Errorf("reading the deleted story gives %s %v", p.Self.Name, err)
 					}
 				}
-				if all := d.readable(d.ana); !strings.Contains(all, "Later [...] rang.") {
-					d.Errorf("the edit does not wait for review in %q", all)
+				waits := how == "it was sent to a colleague" // One that its author has deleted is only in the history.
+				if all := d.history(d.ana); !strings.Contains(all, "Later [...] rang.") && !waits {
+					d.Errorf("the edit is lost from %q", all)
+				} else if all := d.readable(d.ana); strings.Contains(all, "Later [...] rang.") != waits {
+					d.Errorf("what waits for review is %q", all)
 				}
 			})
 		})

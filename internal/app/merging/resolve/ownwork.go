@@ -104,7 +104,9 @@ func (s Settler) settleOwn(ctx context.Context, u replicate.Unsettled) error {
 	case shown.Action == document.MovedAway:
 		if slices.Contains(u.Erased, s.Vault.TextOf(vault.Doc{Scope: in, Resource: u.Resource}, shown.Version)) && !slices.Contains(u.Seen, shown.Version) {
 			return nil // The move has crossed the erasure too, and its copy is about to go.
-		} else if err := j.remakeAfterMove(shown, u.Erased); err != nil || !u.Thinned {
+		} else if err := j.remakeAfterMove(shown, u.Erased); err != nil {
+			return err
+		} else if err := s.joiner(ctx, in, u.Resource).blankUnsent(u); err != nil || !u.Thinned {
 			return err
 		}
 		return s.Follow(ctx, in, u.Resource, func(edit vault.Entry) bool { return edit.Author == s.Device })
@@ -112,7 +114,8 @@ func (s Settler) settleOwn(ctx context.Context, u replicate.Unsettled) error {
 		if err := j.remakeAfterErasure(u); err != nil {
 			return err
 		}
-		return s.joiner(ctx, in, u.Resource).tellOfLateWork(u)
+		err := s.joiner(ctx, in, u.Resource).blankUnsent(u)
+		return errors.Join(err, s.joiner(ctx, in, u.Resource).tellOfLateWork(u))
 	case shown.UndoesCuts && s.hidesHistory(in) && u.Resource != vault.GuestCopyOf(in), u.Thinned && !shown.Deleted && len(shown.Heads) > 1:
 		return s.joinNow(ctx, in, u.Resource, s.Heads(in, u.Resource), true)
 	}
@@ -132,10 +135,8 @@ func (j *joiner) remakeAfterMove(moved vault.Entry, erased []item.ID) error {
 		switch {
 		case run.isBeingTyped():
 			return errTooEarly
-		case err != nil:
+		case err != nil || !narrower:
 			return err
-		case !narrower:
-			return j.blankLeftBehind(run, moved, erased)
 		}
 		first, err := j.load(run.unsent[0])
 		if err != nil {
@@ -263,9 +264,7 @@ func (j *joiner) remakeAfterErasure(u replicate.Unsettled) error {
 			return tainted[id] && !slices.Contains(u.Erased, id) && !j.history.Includes(present, []item.ID{id})
 		})
 		onto, losers, err := j.join(present, 0)
-		if err == nil && onto.Deleted {
-			return j.blankLeftBehind(run, onto.Entry, u.Erased)
-		} else if err != nil || len(losers) > 0 {
+		if err != nil || onto.Deleted || len(losers) > 0 {
 			return err
 		} else if run.base, _, err = j.join(fork, 0); err != nil {
 			return err

@@ -144,31 +144,6 @@ func (j *joiner) askAbout(d *draft, words []string) error {
 	return nil
 }
 
-// blankLeftBehind is for saves that stay where their document has ended, by a move or a deletion. It writes them again without the words that were redacted.
-func (j *joiner) blankLeftBehind(run *ownRun, end vault.Entry, erased []item.ID) error {
-	if len(run.unsent) == 0 || len(erased) == 0 || run.end != nil || len(run.replacements) > 0 {
-		return nil
-	}
-	first, err := j.load(run.unsent[0])
-	if err != nil {
-		return err
-	}
-	m, parents := j.remaking(run, &draft{Entry: end}), first.Parents
-	if changed, err := j.blankRedacted(run, erased, m.onto); !changed {
-		return err
-	}
-	var last vault.Entry
-	for _, save := range run.kept() {
-		if save.Version == run.sent {
-			continue
-		} else if last, err = j.putFor(save, j.scope, vault.Write{Resource: j.resource, Parents: parents, Path: save.Path, Mode: save.Mode, Again: true}, save); err != nil {
-			return err
-		}
-		parents, m.standIns[save.Version] = []item.ID{last.Version}, last
-	}
-	return m.dropFor(last)
-}
-
 // tellOfLateWork notes where the versions that had not seen a redaction have its words, or that they have none.
 // The redactor's device is to clear them, and no longer has the base by which to tell the words from what a colleague put in their place.
 func (j *joiner) tellOfLateWork(u replicate.Unsettled) error {
