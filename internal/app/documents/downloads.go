@@ -31,8 +31,8 @@ func (s *Service) Download(doc schema.Doc, version string) (*locate.Content, err
 type upload struct {
 	*Service
 	content io.Reader
-	// piped is set if its size was not known.
-	piped bool
+	// piped is set if its size was not known, and isFile if it is known to be a file of the user's.
+	piped, isFile bool
 	// head is the start of content, once that has been needed. file describes it.
 	head []byte
 	file *revival.File
@@ -52,6 +52,10 @@ func (u *upload) pass(ctx context.Context, in vault.Scope, doc schema.Doc, w *va
 	if opts.Base == "" && !opts.BringBack && opts.Answers != schema.QuestionBringBack {
 		if doubts, err = u.doubts(ctx, in, w); err != nil {
 			return passed, err
+		} else if len(doubts) == 0 {
+			if doubts, err = u.undoesRedaction(ctx, in, *w); err != nil {
+				return passed, err
+			}
 		}
 	}
 	opts.Confirmed = opts.Confirmed && len(doubts) == 0

@@ -28,15 +28,20 @@ const (
 // Put writes content as a new version, creating the document if need be. If
 // the wait runs out, the result comes with an error of [schema.CodeTimeout].
 func (s *Service) Put(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions) (schema.Written, error) {
-	return s.put(ctx, doc, content, opts, document.Saved)
+	return s.put(ctx, doc, content, opts, document.Saved, false)
+}
+
+// Upload is Put for a file that the user keeps.
+func (s *Service) Upload(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions) (schema.Written, error) {
+	return s.put(ctx, doc, content, opts, document.Saved, true)
 }
 
 // PutMoved is Put for a document that comes from another identity's space. It says that it was moved, and not from where.
 func (s *Service) PutMoved(ctx context.Context, doc schema.Doc, content door.Cleared, opts schema.WriteOptions) (schema.Written, error) {
-	return s.put(ctx, doc, content, opts, document.MovedHere)
+	return s.put(ctx, doc, content, opts, document.MovedHere, false)
 }
 
-func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions, action document.Action) (schema.Written, error) {
+func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions, action document.Action, isFile bool) (schema.Written, error) {
 	doc, opts, err := s.besideEarlier(ctx, doc, opts)
 	if err != nil {
 		return schema.Written{}, err
@@ -55,7 +60,7 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		if err := audience.CheckSize(in, opts.Size); err != nil {
 			return vault.Entry{}, err
 		}
-		file := &upload{Service: s, content: content, piped: opts.Size == 0}
+		file := &upload{Service: s, content: content, piped: opts.Size == 0, isFile: isFile}
 		passed, err := file.pass(ctx, in, doc, &w, opts)
 		if err != nil {
 			return vault.Entry{}, err

@@ -39,6 +39,14 @@ func (e *edit) noteVacated(written *item.Item) {
 	v.by[e.base.Path] = rename{written.Resource, written.ID}
 }
 
+// SequelSeed is for a caller that fixes the ID of a new document. It returns a seed if the path is such a one, and otherwise zero.
+func (v *Vault) SequelSeed(in Scope, path string) (seed [32]byte) {
+	if s, err := v.scope(in); err == nil {
+		seed = s.following(path)
+	}
+	return seed
+}
+
 // following returns the nonce for a new document at such a path, and otherwise zero.
 func (s *scope) following(path string) (nonce [32]byte) {
 	s.vacated.mu.Lock()

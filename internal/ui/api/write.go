@@ -56,6 +56,10 @@ func writeRoutes() []route {
 		waiting(http.MethodPut, "/v1/content", "Write a version", with(writeParams, bringBack), body{contentType: client.ContentBinary},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				var content io.Reader = c.r.Body
+				put := c.peer.Documents.Put
+				if opts.Size > 0 {
+					put = c.peer.Documents.Upload
+				}
 				opts.Size = max(opts.Size, c.r.ContentLength)
 				if err := client.CheckDocumentSize(opts.Size); err != nil {
 					return client.Written{}, err
@@ -64,7 +68,7 @@ func writeRoutes() []route {
 				} else { // A file may grow while it is sent.
 					content = io.MultiReader(&exactReader{io.LimitedReader{R: content, N: opts.Size}}, content)
 				}
-				return c.peer.Documents.Put(c.ctx, c.doc(), content, opts)
+				return put(c.ctx, c.doc(), content, opts)
 			}),
 		{
 			method: http.MethodPost, path: "/v1/guard", summary: "Find out whether a file needs consent, and write nothing",

@@ -63,6 +63,8 @@ func (f *folder) intendToSend(batch []*upload) error {
 		} else {
 			if rand.Read(u.seed[:]); u.replaces != nil && !f.mayBringBack(u) {
 				u.seed = item.ReplacementNonce(u.replaces.Resource)
+			} else {
+				u.seed = cmp.Or(f.vault().SequelSeed(f.scope, u.name), u.seed)
 			}
 			resource := item.AnchorOf(f.scope.Space, f.scope.ID).Resource(u.seed)
 			f.index.put(record{Kind: adding, Name: u.name, Resource: resource, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Undid: u.undid})

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/authority"
@@ -114,7 +115,21 @@ func (h Held) open(box Box) (words phrases.List, ok bool) {
 	return phrases.At(places, h.text, h.path), true
 }
 
-func (n Notes) topic() string { return "redacted-places/" + n.Doc.Resource.String() + "/" }
+const placesTopic = "redacted-places/"
+
+func (n Notes) topic() string { return placesTopic + n.Doc.Resource.String() + "/" }
+
+// Stories returns the documents of a scope that have been redacted.
+func Stories(v *vault.Vault, in vault.Scope) map[item.ResourceID]bool {
+	stories := map[item.ResourceID]bool{}
+	for _, topic := range v.Topics(in, placesTopic) {
+		id, _, _ := strings.Cut(topic[len(placesTopic):], "/")
+		if story, err := item.ParseResourceID(id); err == nil {
+			stories[story] = true
+		}
+	}
+	return stories
+}
 
 // Write notes some boxes, and returns the notes. It can be repeated. A box that fits no note is left out, which takes a phrase of hundreds of words.
 func (n Notes) Write(boxes []Box) (notes []item.ID, _ error) {
