@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -42,6 +43,8 @@ type membersQuery struct {
 	Line bool `cbor:"8,keyasint,omitempty"`
 	// Order is a member's, and has the home peer put it to a mint. The signatures come in Entries.
 	Order *tokenOrder `cbor:"9,keyasint,omitempty"`
+	// custody travels beside it, as [request.Custody].
+	custody *custodyQuery
 }
 
 type membersAnswer struct {
@@ -52,6 +55,8 @@ type membersAnswer struct {
 	Line     []memberlist.ID     `cbor:"5,keyasint,omitempty"`
 	// Health answers a poll that is about no person.
 	Health []byte `cbor:"6,keyasint,omitempty"`
+	// custody travels beside it, as [reply.Custody].
+	custody *custodyAnswer
 }
 
 // members is this peer's copy of the list.
@@ -65,6 +70,8 @@ type members struct {
 
 	mu   sync.Mutex
 	list *memberlist.List // nil until there is one
+	// borrowed names the list, if this device has not joined it.
+	borrowed memberlist.ID
 	// unsaved is set while the file of listings lacks some.
 	unsaved bool
 	// tried are the two digests after the last comparison with a home peer. If they differ, another would not help.
@@ -82,8 +89,8 @@ func openMembers(m *Mesh) *members {
 	if m.config.Role == RoleCommunity {
 		ms.part = memberlist.Whole
 	}
-	ms.catchUp = job{tasks: &m.tasks, work: func(ctx context.Context) { _ = m.SyncMembers(ctx) }, rest: m.timing.settle} // The next ping asks again.
-	ms.saveListings = m.saving(func() { _ = ms.save(memberlist.Listing) })                                               // It logs, and gossip brings them back.
+	ms.catchUp = job{tasks: &m.tasks, work: func(ctx context.Context) { ms.fetchBorrowed(ctx); _ = m.SyncMembers(ctx) }, rest: m.timing.settle} // The next ping asks again.
+	ms.saveListings = m.saving(func() { _ = ms.save(memberlist.Listing) })                                                                      // It logs, and gossip brings them back.
 	for _, kind := range []memberlist.Kind{memberlist.Suspension, memberlist.Listing} {
 		for _, raw := range slices.Concat(readCache[[][][]byte](m, ms.path(kind))...) {
 			if e, err := memberlist.ParseTrusted(raw); err == nil && ms.list == nil {
@@ -98,12 +105,16 @@ func openMembers(m *Mesh) *members {
 }
 
 // path names the file of the listings, or else that of the charters and the suspensions.
-// A community peer's may be the only copies, so they lie beside its roster, which a backup has.
 func (ms *members) path(kind memberlist.Kind) string {
-	name, config := "keepers", &ms.mesh.config
 	if kind == memberlist.Listing {
-		name = "listings"
+		return ms.pathOf("listings")
 	}
+	return ms.pathOf("keepers")
+}
+
+// pathOf places a file. A community peer's may be the only copies, so they lie beside its roster, which a backup has.
+func (ms *members) pathOf(name string) string {
+	config := &ms.mesh.config
 	if ms.part == memberlist.Whole && config.RosterFile != "" {
 		return config.RosterFile + "." + name
 	}
@@ -113,6 +124,9 @@ func (ms *members) path(kind memberlist.Kind) string {
 func (ms *members) save(kind memberlist.Kind) error {
 	ms.saving.Lock()
 	defer ms.saving.Unlock()
+	if ms.isBorrowed() {
+		return nil
+	}
 	var entries []*memberlist.Entry
 	ms.with(func(l *memberlist.List) {
 		if kind != memberlist.Listing {
@@ -227,6 +241,7 @@ func (ms *members) changed() error {
 }
 
 func (ms *members) tell() {
+	ms.mesh.Restate()
 	if told := ms.mesh.config.OnMembers; told != nil {
 		told()
 	}
@@ -254,18 +269,13 @@ func (ms *members) followed() memberlist.Part {
 // heard follows a home peer's digest.
 func (ms *members) heard(l *link, theirs uint64) {
 	l.members.Store(theirs)
-	if ms.followed() == memberlist.Whole || l.noticesOnly {
-		return
+	if ms.followed() != memberlist.Whole && !l.noticesOnly && ms.lags(theirs) {
+		ms.catchUp.kick()
 	}
-	ms.with(func(list *memberlist.List) {
-		if own := list.Digest(memberlist.Core); theirs != own && theirs != 0 && ms.tried != [2]uint64{theirs, own} {
-			ms.catchUp.kick()
-		}
-	})
 }
 
 func askAboutMembers(ctx context.Context, call caller, q *membersQuery) (*membersAnswer, error) {
-	r, err := call(ctx, &request{Members: q})
+	r, err := call(ctx, &request{Members: q, Custody: q.custody})
 	switch {
 	case errors.Is(err, errAbsent):
 		return nil, ErrListNotServed
@@ -274,6 +284,7 @@ func askAboutMembers(ctx context.Context, call caller, q *membersQuery) (*member
 	case r.Members == nil:
 		return nil, errProtocol
 	}
+	r.Members.custody = r.Custody
 	return r.Members, nil
 }
 
@@ -345,7 +356,7 @@ func (ms *members) compareBuckets(ctx context.Context, call caller, part memberl
 
 // answer serves another community peer, or with a chain an attached device.
 func (ms *members) answer(ctx context.Context, asker identity.DeviceID, device *identity.Chain, q *membersQuery) (*reply, error) {
-	m := ms.mesh
+	m, beside := ms.mesh, cmp.Or(q.custody, &custodyQuery{})
 	isPeer := device == nil && m.directory.view().find(asker) != nil && m.roster.believes(asker)
 	var same bool
 	has := ms.with(func(l *memberlist.List) { same = l.ID() == q.List || isPeer && q.List == memberlist.ID{} })
@@ -391,12 +402,16 @@ func (ms *members) answer(ctx context.Context, asker identity.DeviceID, device *
 	case !allowed:
 		return &reply{Refusal: errPolicy}, nil
 	case q.Poll != nil && device != nil:
+		q.Poll.key = beside.Key
 		a = ms.poll(ctx, asker, *q.Poll)
 	case q.Order != nil && device != nil:
 		return m.minter.passOn(ctx, device.Person(), q), nil
 	case q.Order != nil:
 		return m.minter.sign(q.Order), nil
+	case beside.State != nil:
+		return m.custody.answer(device, *beside.State), nil
 	case q.Report != nil && isPeer:
+		q.Report.key = beside.Key
 		a.Tally = new(ms.report(*q.Report))
 	case refused != 0:
 		return &reply{Refusal: refused}, nil
@@ -405,7 +420,16 @@ func (ms *members) answer(ctx context.Context, asker identity.DeviceID, device *
 }
 
 // MemberList calls f with this peer's copy of the list, and reports whether it has one. f must be quick, and must not keep the list.
-func (m *Mesh) MemberList(f func(*memberlist.List)) bool { return m.members.with(f) }
+func (m *Mesh) MemberList(f func(*memberlist.List)) bool {
+	ms := m.members
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	has := ms.list != nil && ms.borrowed == memberlist.ID{}
+	if has {
+		f(ms.list)
+	}
+	return has
+}
 
 // KeepMemberList has this peer keep the list that starts with a charter, or with nil none.
 // It gives up another list, or with the same one what it has of that, only if it is to replace.
@@ -418,6 +442,9 @@ func (m *Mesh) KeepMemberList(first *memberlist.Entry, replace bool) (err error)
 		}
 	}
 	ms.mu.Lock()
+	if ms.borrowed != (memberlist.ID{}) {
+		ms.list, ms.borrowed = nil, memberlist.ID{}
+	}
 	old := ms.list
 	if old == nil || replace {
 		ms.list, ms.tried = fresh, [2]uint64{}
@@ -475,18 +502,12 @@ func (m *Mesh) SyncMembers(ctx context.Context) error {
 // MembersCurrent reports whether this device has the charters and the suspensions that its home peer last spoke of.
 func (m *Mesh) MembersCurrent() bool {
 	l := m.resident.current()
-	return l != nil && l.members.Load() != 0 && l.members.Load() == m.members.digestFor(outline)
+	return l != nil && !m.members.isBorrowed() && l.members.Load() != 0 && l.members.Load() == m.members.digestFor(outline)
 }
 
 // AwaitMembers returns once this device has the suspensions that a home peer had at some time, or has sought one in vain since then.
 func (m *Mesh) AwaitMembers(ctx context.Context, asOf time.Time) error {
-	compared := func(l *link) (done bool) {
-		m.members.with(func(list *memberlist.List) {
-			theirs, own := l.members.Load(), list.Digest(memberlist.Core)
-			done = theirs == 0 || theirs == own || m.members.tried == [2]uint64{theirs, own}
-		})
-		return done
-	}
+	compared := func(l *link) bool { return !m.members.lags(l.members.Load()) }
 	for pause := time.Millisecond; !m.resident.check(asOf, compared); pause = min(2*pause, m.timing.settle) {
 		if err := await.Sleep(ctx, pause); err != nil {
 			return err
