@@ -59,11 +59,13 @@ func (u *upload) fillsIn(ctx context.Context, story item.ResourceID, now vault.E
 		return false, nil
 	} else if err := u.read(); err != nil {
 		return false, err
-	} else if !replaces && (2*int64(len(u.head)) < now.Size && merge.IsText(u.head) || !u.Settler().IsLike(ctx, u.head, now)) {
+	}
+	switch {
+	case !replaces && (2*int64(len(u.head)) < now.Size && merge.IsText(u.head) || !u.Settler().IsLike(ctx, u.head, now)):
 		return false, nil
-	} else if kept[now.Version] { // A new name or a new title is then no sign.
+	case kept[now.Version]: // A new name or a new title is then no sign.
 		name = now.Path
-	} else if keptErased && u.Settler().AddedNames(ctx, u.head, now) == merge.Name {
+	case keptErased && u.Settler().AddedNames(ctx, u.head, now) == merge.Name:
 		return true, nil
 	}
 	if !merge.IsText(u.head) {
