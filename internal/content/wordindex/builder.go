@@ -57,25 +57,16 @@ func fullness(texts, positions, words, letters, notes int) float64 {
 	return max(float64(texts)/fullTexts, float64(positions)/fullPositions, float64(words)/fullWords, float64(letters)/fullLetters, float64(notes)/fullNotes)
 }
 
-// Add takes in a text, and a note that is kept with it. It reports false if the end was left out, for having too many different words.
-func (b *Builder) Add(text string, note []byte) (whole bool) {
-	defer b.endText(note)
-	start, distinct := b.next, 0
+// Add takes in a text, and a note that is kept with it.
+func (b *Builder) Add(text string, note []byte) {
 	for _, reading := range readings(text) {
 		b.next++ // No word is here, so no phrase runs on from what came before.
 		for letters := range words(reading) {
-			if distinct > maxDistinct {
-				return false
-			}
-			w := b.word(letters)
-			if w.last <= start {
-				distinct++
-			}
-			w.add(b.next)
+			b.word(letters).add(b.next)
 			b.next++
 		}
 	}
-	return true
+	b.endText(note)
 }
 
 func (b *Builder) endText(note []byte) {

@@ -3,8 +3,6 @@ package wordindex
 const (
 	// usualWord is the bytes that most words fit in. A longer one is kept whole too.
 	usualWord = 128
-	// maxDistinct bounds the different words that are taken from one text.
-	maxDistinct = 300_000
 	// maxTerms bounds what is looked for at once, and maxPhrase the words of each.
 	maxTerms  = 16
 	maxPhrase = 64

@@ -2,7 +2,6 @@ package wordindex
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -123,17 +122,6 @@ func TestTheIndexAgreesWithAScanAndKeepsNothingOfWhatIsRemoved(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestATextWithTooManyDifferentWordsIsReportedAsCut(t *testing.T) {
-	var text strings.Builder
-	for i := range maxDistinct {
-		fmt.Fprintln(&text, i)
-	}
-	var b Builder
-	if !b.Add(text.String()+" 1 2", nil) || b.Add(text.String()+" one two", nil) {
-		t.Error("it is cut at another length")
-	}
 }
 
 func FuzzSnippet(f *testing.F) {

@@ -184,12 +184,13 @@ func (d *draft) begin(doc document) *document {
 	return &d.Rows[len(d.Rows)-1]
 }
 
-// addText reports whether all the words were taken. kept may be nil.
-func (d *draft) addText(words string, kept *extract) (whole bool) {
+// addText adds a text to the last row. kept may be nil.
+func (d *draft) addText(words string, kept *extract) {
 	doc := &d.Rows[len(d.Rows)-1]
 	doc.Texts++
 	if kept == nil {
-		return d.words.Add(words, nil)
+		d.words.Add(words, nil)
+		return
 	}
 	if m := kept.Message; m != nil {
 		dated := m.Date
@@ -199,7 +200,7 @@ func (d *draft) addText(words string, kept *extract) (whole bool) {
 		d.setStamp(d.words.Len(), stamp{Dated: dated.UnixMicro(), Number: int32(m.Number), IsMail: true})
 	}
 	note, _ := cbor.Marshal(kept) // It has nothing that cannot be encoded.
-	return d.words.Add(words, note)
+	d.words.Add(words, note)
 }
 
 // addFrom takes in some rows of a batch, which must be in its order.

@@ -37,7 +37,8 @@ func (b *mailboxRows) addMessage(m filetext.Message, text filetext.Text) {
 	kept := extractOf(text)
 	kept.Message = cmp.Or(kept.Message, new(schema.MailMessage))
 	kept.Message.Number, kept.Message.Offset, kept.Message.Size = b.number, m.Offset, m.Size
-	if found := b.gapOf(text, b.draft.addText(text.Words, kept)); found != nil && (b.gap == nil || found.mayPass() && !b.gap.mayPass()) {
+	b.draft.addText(text.Words, kept)
+	if found := b.gapOf(text); found != nil && (b.gap == nil || found.mayPass() && !b.gap.mayPass()) {
 		b.gap, found.Part = found, strings.TrimSuffix(fmt.Sprintf("message %d: %s", b.number, found.Part), ": ")
 	}
 	b.hasPictures = b.hasPictures || text.HasPictures

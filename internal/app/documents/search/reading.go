@@ -3,7 +3,6 @@ package search
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"path"
 	"runtime"
@@ -102,14 +101,15 @@ func (r *reader) add(t task, text filetext.Text, parsed bool) {
 	if text.Words = t.asItReads(text.Words); parsed {
 		kept = extractOf(text)
 	}
-	doc.Gap = r.gapOf(text, d.addText(text.Words, kept))
+	d.addText(text.Words, kept)
+	doc.Gap = r.gapOf(text)
 }
 
-func (r *reader) gapOf(text filetext.Text, whole bool) *gap {
-	if text.Gap == "" && whole {
+func (r *reader) gapOf(text filetext.Text) *gap {
+	if text.Gap == "" {
 		return nil
 	}
-	g := &gap{Reason: cmp.Or(schema.SkipReason(text.Gap), schema.SkippedTooLarge), Part: text.Part, HasPictures: text.HasPictures}
+	g := &gap{Reason: schema.SkipReason(text.Gap), Part: text.Part, HasPictures: text.HasPictures}
 	if !g.mayPass() {
 		g.ScannedBy = r.scanner
 	}
