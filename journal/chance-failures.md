@@ -41,6 +41,7 @@ A build with `go test -overlay` slept for up to 400 ms between the steps of a fo
 | `TestADatabaseTravelsWithoutItsJournalAndOnlyWhenWhole` | The test's. It closed two databases at once. If a colleague's replaced one before the other was sent, that was held, as the manual says | It plays each order |
 | `TestASaveThatLacksAColleaguesWordsStaysHeldInAnotherFolder` | [The product's](bugs/stop-ends-a-drag.md), when the peer stopped in the middle of a pass | Fixed |
 | `TestARenameAfterACrashBuildsOnTheOneThatWasSent` | The test's, and seen only with split batches. It waited without end for a sync that a batch of renames does not need | It also crashes at the index's commit, and its wait ends |
+| `TestABackupCopiedOverAFolderUndoesNothing` | The test's, with pauses of up to 1.8 s. A file's grace ran out between its removal and the rest of the backup | Those steps take no time by the folder's clock |
 | `TestCutWordsAreHeldInAnyOtherFormat` | It was still at work after 30 s, with 72 tests at once on 4 cores | None |
 
 ## What was not done

@@ -49,13 +49,17 @@ func TestABackupCopiedOverAFolderUndoesNothing(t *testing.T) {
 			b.putBack(d, true, work...)
 		},
 		"with new times and the marker last": func(b backup, d *desk) {
-			d.remove("added")
-			d.remove("new name")
-			b.putBack(d, false, "edited", "also edited", "same", "also same", "deleted", "dir/renamed", foldersync.MarkerName)
+			d.within(0, func() {
+				d.remove("added")
+				d.remove("new name")
+				b.putBack(d, false, "edited", "also edited", "same", "also same", "deleted", "dir/renamed", foldersync.MarkerName)
+			})
 		},
 		"without the marker": func(b backup, d *desk) {
-			d.remove("added")
-			b.putBack(d, true, work...)
+			d.within(0, func() {
+				d.remove("added")
+				b.putBack(d, true, work...)
+			})
 		},
 		"with new times and without the marker": func(b backup, d *desk) { b.putBack(d, false, work...) },
 	} {
