@@ -326,7 +326,7 @@ func (s *Service) write(ctx context.Context, doc schema.Doc, state schema.State,
 	if err != nil {
 		return schema.Commented{}, locate.About(doc, err)
 	}
-	s.NoteUnsaved(ctx)
+	s.NoteUnsaved(ctx, e.home.Doc())
 	written, err := s.Progress.Finish(ctx, wait, vault.Entry{Scope: e.home.Scope, Version: id})
 	if e.Act == accepts {
 		if err == nil {

@@ -64,7 +64,7 @@ func (s *Service) apply(ctx context.Context, d discussion, t thread, consent sch
 // rightful drops the remarks that only a writer may make, if someone else did. Hosts cannot see what a remark says, so each reader does this.
 func (s *Service) rightful(t thread) (kept thread, _ error) {
 	for _, r := range t {
-		counts, err := s.counts(t, r)
+		counts, err := s.counts(kept, r)
 		if err != nil {
 			return t, err
 		} else if counts {
@@ -74,6 +74,7 @@ func (s *Service) rightful(t thread) (kept thread, _ error) {
 	return kept, nil
 }
 
+// counts judges a remark by those of its thread that came before it and count.
 func (s *Service) counts(t thread, r remark) (bool, error) {
 	switch r.Act {
 	case accepts:
@@ -85,6 +86,9 @@ func (s *Service) counts(t thread, r remark) (bool, error) {
 			return true, nil
 		}
 	case pins:
+		if r.Author == t[0].Author && s.isAdrift(t) { // Its author cannot move it from a place that it still has.
+			return true, nil
+		}
 	default:
 		return true, nil
 	}

@@ -9,6 +9,8 @@ const (
 	sameStart = 4
 	// maxTexts is how many versions one request keeps in memory.
 	maxTexts = 8
+	// maxBases is how many bytes of one document's texts a device keeps for its own threads. The last text may pass it.
+	maxBases = 1 << 20
 	// maxArrivals is how many passages' places are remembered between requests.
 	maxArrivals = 4096
 )

@@ -21,7 +21,8 @@ func (s *Service) FollowMove(ctx context.Context, from vault.Doc, there vault.En
 	if err := cmp.Or(errOld, errMade); err != nil {
 		return err
 	}
-	m := &move{texts: s.texts(ctx), eraser: &s.Node.Eraser, to: to, version: there.Version, remade: map[item.ID]item.ID{}}
+	was, _ := s.settings.get(from)
+	m := &move{texts: s.texts(was.bases.Within(ctx)), eraser: &s.Node.Eraser, to: to, version: there.Version, remade: map[item.ID]item.ID{}}
 	for _, r := range slices.Concat(made.everything...) {
 		if r.Author == s.Catalog.Device.ID() && r.Was != (item.ID{}) {
 			m.remade[r.Was] = r.ID

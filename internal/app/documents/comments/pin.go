@@ -63,6 +63,8 @@ func (x *texts) of(at locate.Document, version item.ID) string {
 	text, known := x.read.Get(versionOf{at, version})
 	if known || version == (item.ID{}) { // To the vault, zero would be the current one.
 		return text
+	} else if text, known = basesIn(x.ctx)[versionOf{at, version}]; known {
+		return text
 	}
 	if r, err := x.vault.Open(at.Scope, at.Resource, version); err == nil && r.Entry.Size <= typing.MaxStored {
 		content, err := io.ReadAll(r)
@@ -130,13 +132,18 @@ func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.Res
 	if err != nil {
 		return err
 	}
+	return s.outlast(ctx, m.everything, doomed, func(thread) bool { return true }) // One that waits for review may yet be accepted.
+}
+
+// outlast does that for those of some threads that are due.
+func (s *Service) outlast(ctx context.Context, threads []thread, doomed []item.ID, due func(thread) bool) (err error) {
 	x, latest := s.texts(ctx), map[locate.Document]item.ID{}
-	for _, t := range m.everything { // One that waits for review may yet be accepted.
+	for _, t := range threads {
 		if t, err = s.rightful(t); err != nil {
 			return err
 		}
 		t = slices.DeleteFunc(t, func(r remark) bool { return r.Act == pins && !r.Standing.Admitted() })
-		if len(t.pins()) == 0 {
+		if len(t.pins()) == 0 || !due(t) {
 			continue
 		}
 		rests := slices.Contains(doomed, t.pins()[0].Version)

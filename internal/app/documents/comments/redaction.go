@@ -23,6 +23,7 @@ type setting struct {
 	text, path string
 	held       []redacted.Held
 	erasures   int
+	bases      Bases
 }
 
 type unsavedSettings struct {
@@ -30,11 +31,18 @@ type unsavedSettings struct {
 	of map[vault.Doc]setting
 }
 
+func (u *unsavedSettings) get(doc vault.Doc) (_ setting, known bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	was, known := u.of[doc]
+	return was, known
+}
+
 func (s *Service) settingOf(ctx context.Context, doc vault.Doc) (setting, error) {
 	erasures := s.Node.Eraser.CountFor(doc.Scope.Space, doc.Scope.ID, doc.Resource)
 	current, err := s.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
 	held, unread := s.notesOf(doc).HoldLatest()
-	return setting{s.texts(ctx).of(locate.Document(doc), current.Version), current.Path, held, erasures}, cmp.Or(err, unread)
+	return setting{s.texts(ctx).of(locate.Document(doc), current.Version), current.Path, held, erasures, s.BasesOf(ctx, doc, nil)}, cmp.Or(err, unread)
 }
 
 func (s *Service) notesOf(doc vault.Doc) redacted.Notes {
@@ -42,8 +50,8 @@ func (s *Service) notesOf(doc vault.Doc) redacted.Notes {
 }
 
 // NoteUnsaved keeps the documents on which this device has unsaved remarks as they are now, and lets go of the others.
-// It is due at each start, before any peer is called.
-func (s *Service) NoteUnsaved(ctx context.Context) {
+// It is due at each start, before any peer is called, and with the document after each remark.
+func (s *Service) NoteUnsaved(ctx context.Context, remarked ...vault.Doc) {
 	s.settings.mu.Lock()
 	earlier := s.settings.of
 	s.settings.mu.Unlock()
@@ -52,6 +60,9 @@ func (s *Service) NoteUnsaved(ctx context.Context) {
 		doc := vault.Doc{Scope: vault.Scope{Space: margin.Space, ID: margin.Scope}}
 		doc.Resource, _ = s.Vault.SubjectOf(doc.Scope, margin.Resource) // With none, there is no setting.
 		if was, known := earlier[doc]; known {
+			if slices.Contains(remarked, doc) {
+				was.bases = s.BasesOf(ctx, doc, was.bases)
+			}
 			kept[doc] = was
 		} else if now, err := s.settingOf(ctx, doc); err == nil {
 			kept[doc] = now
@@ -63,13 +74,21 @@ func (s *Service) NoteUnsaved(ctx context.Context) {
 }
 
 // FollowRedaction gives a stand-in to each of this device's withheld remarks on a document that has words which have been redacted, or for which an eraser has left a blank.
-// The remark itself is then never sent. It can be repeated after a crash.
+// The remark itself is then never sent. A thread whose version has gone is pinned again. It can be repeated after a crash.
 func (s *Service) FollowRedaction(ctx context.Context, doc vault.Doc) error {
-	s.settings.mu.Lock()
-	was, known := s.settings.of[doc]
-	s.settings.mu.Unlock()
+	was, known := s.settings.get(doc)
+	if !known {
+		return nil
+	} else if err := s.blankWithheld(was.bases.Within(ctx), doc, was); err != nil {
+		return err
+	}
+	s.Life.LogFailure("pinning comments again", s.PinAgain(ctx, doc, was.bases)) // They must follow a move all the same.
+	return nil
+}
+
+func (s *Service) blankWithheld(ctx context.Context, doc vault.Doc, was setting) error {
 	now, err := s.settingOf(ctx, doc)
-	if err != nil || !known || now.erasures == 0 {
+	if err != nil || now.erasures == 0 {
 		return err
 	}
 	told, _, err := s.notesOf(doc).Words(was.held...)

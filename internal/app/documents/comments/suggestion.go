@@ -120,6 +120,14 @@ func (x *texts) admit(suggested resolve.Suggested, t thread, at locate.Document)
 			return nil
 		}
 		suggested.Basis = cmp.Or(x.original(t.home(), suggested.Basis, at), suggested.Version)
+	} else if basis := (versionOf{at, suggested.Basis}); basesIn(x.ctx)[basis] != "" && isGone(x.settler.Node, basis) { // Nothing shows any more who knew its words.
+		now := x.of(at, suggested.Version)
+		if slices.ContainsFunc(merge.CutsOf(x.of(at, suggested.Basis), now, false).ToAsk(suggested.Text, now), func(word merge.Span) bool {
+			return suggested.Span.Start < word.End && word.Start < suggested.Span.End
+		}) {
+			return nil
+		}
+		suggested.Basis = suggested.Version
 	}
 	admission, _ := x.settler.Admit(x.ctx, suggested) // A failure gives none.
 	return admission

@@ -25,6 +25,7 @@ import (
 // A comment can be sent while a redactor is out of touch, and the redactor's peer forgets the words when it stops. The commenter's
 // device can tell them, from the text that it had, by the redactor's notes and the blanks in the clean one. The erasure can come first, so it keeps that text in memory.
 // It then redacts its own comments. If it may not erase them, the redactor's device does, now that they have stand-ins.
+// After any erasure it also gives those comments their passages again.
 
 // commented is when this device first commented on a document on some day.
 type commented struct {
@@ -38,6 +39,7 @@ type setting struct {
 	version    item.ID
 	text, path string
 	held       []redacted.Held
+	bases      comments.Bases
 	erasures   int
 	// redactions is as [Service.redactionsOf] gave it.
 	redactions string
@@ -60,7 +62,7 @@ func (s *Service) LoadCommented(h *home.Home) (err error) {
 	}
 	settings := map[item.ResourceID]setting{}
 	for resource, c := range s.commenter.table.Get() {
-		if now, err := s.settingOf(vault.Doc{Scope: c.Scope, Resource: resource}); err == nil && time.Since(c.At) < watchFor {
+		if now, err := s.settingOf(vault.Doc{Scope: c.Scope, Resource: resource}, nil); err == nil && time.Since(c.At) < watchFor {
 			settings[resource] = now
 		}
 	}
@@ -70,12 +72,13 @@ func (s *Service) LoadCommented(h *home.Home) (err error) {
 	return nil
 }
 
-func (s *Service) settingOf(doc vault.Doc) (now setting, _ error) {
+func (s *Service) settingOf(doc vault.Doc, bases comments.Bases) (now setting, _ error) {
 	now.doc, now.erasures = doc, s.Node.Eraser.CountFor(doc.Scope.Space, doc.Scope.ID, doc.Resource)
 	current, err := s.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
 	if now.version = current.Version; err == nil && current.Size <= maxCommentedText {
 		if now.text, now.path, err = s.wordingOf(doc, current.Version); err == nil {
 			now.held, err = s.notesOf(doc).HoldLatest()
+			now.bases = s.Comments.BasesOf(s.Life.Ctx, doc, bases)
 		}
 	}
 	if err == nil {
@@ -133,13 +136,17 @@ func (s *Service) renewSetting(doc vault.Doc, said bool) error {
 	c.mu.Unlock()
 	fate, _ := s.Node.Eraser.Fate(doc.Scope.Space, doc.Scope.ID, doc.Resource, was.version)
 	erased := kept && fate != replicate.Untouched && s.Node.Eraser.CountFor(doc.Scope.Space, doc.Scope.ID, doc.Resource) > was.erasures
-	if erased {
+	bases := was.bases
+	if erased || len(s.Comments.Gone(bases)) > 0 {
 		own := s.ownRemarks(doc)
+		if bases = nil; !erased { // The text that it goes by is still there.
+			own = nil
+		}
 		s.Life.Go(func(ctx context.Context) { s.followErasure(ctx, was, own) })
 	} else if !said && !s.Node.Eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource) {
 		return nil
 	}
-	now, err := s.settingOf(doc)
+	now, err := s.settingOf(doc, bases)
 	if c.mu.Lock(); err == nil {
 		c.settings[doc.Resource] = now
 	} else {
@@ -173,7 +180,7 @@ func (s *Service) ownRemarks(doc vault.Doc) map[item.ID]bool {
 	return own
 }
 
-// followErasure waits for the clean text, and for the redactor's own stand-ins. It then redacts some remarks.
+// followErasure waits for the clean text, and for the redactor's own stand-ins. It then redacts some remarks, and pins again those that the eraser had not seen.
 func (s *Service) followErasure(ctx context.Context, was setting, own map[item.ID]bool) {
 	ctx, cancel := context.WithTimeout(ctx, watchFor)
 	defer cancel()
@@ -183,6 +190,9 @@ func (s *Service) followErasure(ctx context.Context, was setting, own map[item.I
 			return
 		}
 		err := s.redactOwn(vault.WatchReads(ctx, s.Vault), was, own)
+		if err == nil || isForGood(err) {
+			err = s.Comments.PinAgain(ctx, was.doc, was.bases)
+		}
 		if s.turn.Unlock(struct{}{}); err == nil || isForGood(err) {
 			return
 		}
@@ -191,7 +201,7 @@ func (s *Service) followErasure(ctx context.Context, was setting, own map[item.I
 }
 
 func (s *Service) redactOwn(ctx context.Context, was setting, own map[item.ID]bool) error {
-	if now, err := s.redactionsOf(was.doc); err != nil || now == was.redactions {
+	if now, err := s.redactionsOf(was.doc); err != nil || now == was.redactions || len(own) == 0 {
 		return err
 	}
 	now, err := s.Vault.Stat(was.doc.Scope, was.doc.Resource, item.ID{})
@@ -207,6 +217,7 @@ func (s *Service) redactOwn(ctx context.Context, was setting, own map[item.ID]bo
 	if err != nil || len(gone) == 0 {
 		return err
 	}
+	ctx = was.bases.Within(ctx)
 	found, _, err := s.Comments.Find(ctx, locate.Document(was.doc), gone.Find)
 	todo := step{Doc: was.doc}
 	for _, r := range found {
@@ -215,14 +226,18 @@ func (s *Service) redactOwn(ctx context.Context, was setting, own map[item.ID]bo
 		} else if !s.Vault.AllMayOpen(was.doc.Scope, r.ID) {
 			r.Blanks = comments.Blanks{}
 		}
-		todo.StandIns = append(todo.StandIns, standIn{r.ID, r.Blanks})
+		if r.Blanks.Rewording == nil {
+			todo.StandIns = append(todo.StandIns, standIn{r.ID, r.Blanks})
+		} else if _, err := s.Comments.Blank(ctx, locate.Document(was.doc), r.ID, r.Blanks); err != nil { // That takes the erased text, which no intent may hold.
+			return err
+		}
 		if refused := s.Vault.MayErase(ctx, was.doc.Scope, vault.MarginOf(was.doc.Scope, was.doc.Resource), []item.ID{r.ID}); refused == nil {
 			todo.Remarks = append(todo.Remarks, r.ID)
 		} else if !errors.Is(refused, replicate.ErrNotAlone) && !errors.Is(refused, vault.ErrForbidden) {
 			err = cmp.Or(err, refused)
 		}
 	}
-	if err != nil || len(todo.StandIns) == 0 {
+	if err != nil || len(todo.StandIns)+len(todo.Remarks) == 0 {
 		return err
 	}
 	return s.newWork().begin(Intent{Steps: []step{todo}})
