@@ -44,6 +44,7 @@ const (
 	whyOthersWork     reason = "only an admin can erase what others wrote or built on"
 	whyPacked         reason = "words cannot be blanked in this kind of file; save a version without them, and redact again"
 	whyLongTitle      reason = "the title would be too long; rename it, and redact again"
+	whyHidden         reason = "they are versions that you are not shown; an admin has to redact too"
 	whyWithheld       reason = "they are versions from before you were let in; an admin who can read them has to redact too"
 	whyClosedComments reason = "they are comments that you cannot read; an admin who can has to redact too"
 	whyUnread         reason = "they are versions that are pictures, are too large, are not in UTF-8 or cannot be opened here; look at them, and erase any that has the words"

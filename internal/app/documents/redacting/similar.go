@@ -37,7 +37,7 @@ func (f *finding) noteSimilarInHistory() error {
 		return nil
 	}
 	for _, t := range f.history {
-		if f.doomed[t.Version] || !t.alike && !f.suspect[t.Version] {
+		if f.doomed[t.Version] || !f.isShown(t.Version) || !t.alike && !f.suspect[t.Version] {
 			continue
 		}
 		c, err := f.survey.read(*f.member, t.Version)

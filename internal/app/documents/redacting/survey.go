@@ -86,6 +86,9 @@ type finding struct {
 	// taken has the versions whose work is in the document.
 	taken map[item.ID]bool
 	step  step
+	// isShown is [catalog.Catalog.ShownVersions], and hidden counts the versions that are left out of the log for that.
+	isShown func(item.ID) bool
+	hidden  int
 }
 
 func (s *survey) look(m *member) error {
@@ -143,6 +146,9 @@ func (f *finding) read() error {
 		return errChanged
 	}
 	f.path = cmp.Or(current.Path, f.log[len(f.log)-1].Path)
+	if err := f.leaveOutHidden(current); err != nil {
+		return err
+	}
 	clean := []string{f.storyText}
 	for _, id := range current.Heads {
 		if f.taken[id] = !current.OnlySetAside() && !slices.Contains(current.Crossed, id); current.Deleted || !f.taken[id] {
@@ -170,6 +176,20 @@ func (f *finding) read() error {
 		f.history[i].has, f.has[t.Version] = t.has || f.goes[t.shows], t.has
 	}
 	f.doomed, f.suspect = doomed(f.history)
+	return nil
+}
+
+// leaveOutHidden keeps a preview from testing guesses at versions that its user is not shown. An admin has to search those, to erase them.
+func (f *finding) leaveOutHidden(current vault.Entry) (err error) {
+	if f.isShown, err = f.Catalog.ShownVersions(f.Doc()); err != nil || f.level == authority.Admin {
+		return err
+	}
+	personOf, all := f.Catalog.AuthorsIn(f.Scope.Space), len(f.log)
+	f.log = slices.DeleteFunc(f.log, func(r vault.Revision) bool {
+		isCurrent := r.Version == current.Version || !current.Deleted && slices.Contains(current.Heads, r.Version)
+		return !f.isShown(r.Version) && !isCurrent && personOf(r.Author) != f.Catalog.Device.Person().String()
+	})
+	f.hidden = all - len(f.log)
 	return nil
 }
 
@@ -303,9 +323,10 @@ func (f *finding) planHistory() error {
 		f.add(place{part: part, count: len(gone), fate: schema.FateErased, ids: gone})
 		f.add(place{part: part, count: len(left), fate: schema.FateStays, ids: left, why: whyOthersWork, needs: authority.Admin})
 	}
-	withheld := len(f.Node.Reader.History(f.Scope.Space, f.Resource)) - len(f.log)
+	withheld := len(f.Node.Reader.History(f.Scope.Space, f.Resource)) - len(f.log) - f.hidden
 	unread := f.ids(func(t trace) bool { return t.unread && !f.goes[t.Version] })
 	f.add(place{part: schema.PartUnread, count: max(0, withheld), fate: schema.FateStays, why: whyWithheld, needs: authority.Admin})
+	f.add(place{part: schema.PartUnread, count: f.hidden, fate: schema.FateStays, why: whyHidden, needs: authority.Admin})
 	f.add(place{part: schema.PartUnread, count: len(unread), fate: schema.FateStays, why: whyUnread})
 	return nil
 }

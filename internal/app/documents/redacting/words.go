@@ -88,7 +88,7 @@ func (all words) similar(clean string) (found []string) {
 	return found
 }
 
-// resembles reports whether a word is one of the phrase's and written like a name, or has a long one inside. A name may differ in its last letter.
+// resembles reports whether a word is one of the phrase's and written like a name, or has a long one inside. A name may differ in its last letter, and a short one may have an s more.
 func resembles(p phrases.Phrase, folded string, likeName bool) bool {
 	return slices.ContainsFunc(p.Words, func(word string) bool {
 		_, last := utf8.DecodeLastRuneInString(word)
@@ -96,7 +96,7 @@ func resembles(p phrases.Phrase, folded string, likeName bool) bool {
 		case folded == word:
 			return likeName && len(word) >= leastPiece
 		case len(word) < longWord:
-			return false
+			return likeName && len(word) >= leastPiece && folded == word+"s"
 		}
 		return strings.Contains(folded, word) || likeName && strings.HasPrefix(folded, word[:len(word)-last])
 	})

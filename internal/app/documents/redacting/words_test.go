@@ -13,6 +13,7 @@ func TestOtherFormsOfANameAreOffered(t *testing.T) {
 		{"Maria Lopez", "The Lopezes, Maria Chen, mlopez@example.org and the marina.", "Lopezes Maria mlopez"},
 		{"Иванова", "Иванову и Петрову", "Иванову"},
 		{"김민수", "김민수가 말했다", "김민수가"},
+		{"Ida Berg", "Idas bil, Bergs hus, Idaho and the bergs.", "Idas Bergs"},
 		{"the clerk", "Then the other clerk left.", ""},
 	} {
 		w, _ := parseWords([]string{c.typed})
