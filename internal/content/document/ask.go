@@ -24,6 +24,8 @@ type Ask struct {
 type Span struct{ Start, End uint32 }
 
 const (
+	// InPath is added to the ends of a span that is in the path. No text that is asked about is that long.
+	InPath = 1 << 31
 	// MaxAsks bounds the asks of one version.
 	MaxAsks = 32
 	// MaxSpans bounds the words, and the sentences, of one ask.

@@ -207,7 +207,7 @@ func (e *edit) dropAsking() {
 	if len(e.asking) == 0 {
 		return
 	}
-	draft := Entry{Scope: e.s.Scope, Asks: e.meta.Asks, Unwritten: e.text}
+	draft := Entry{Scope: e.s.Scope, Path: e.meta.Path, Asks: e.meta.Asks, Unwritten: e.text}
 	if e.meta.Deleted || e.text != nil && e.s.v.config.Undecided != nil && !e.s.v.config.Undecided(draft) {
 		e.asking = nil
 	}

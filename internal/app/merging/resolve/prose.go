@@ -17,6 +17,7 @@ import (
 //  2. If the result has words that one side took out, it stands, and asks the writers about them (questions.go).
 //  3. That holds only if all who read it now could read those words already (readers.go). Otherwise their passage is held out.
 //  4. If one side took a name out, it also asks about the names that the other brought in. That is a guess, so it holds no passage out.
+//     So it does about that name in a path that the other gave (titles.go).
 
 // manner says what the caller of [joiner.mergeProse] can do with the result.
 type manner uint8
@@ -118,6 +119,8 @@ func (j *joiner) mergeProse(joined, base, next *draft, how manner) (*proseOutcom
 	}
 	if how != forBase {
 		if asked, err = p.withNewNames(asked, base, sides); err != nil {
+			return nil, err
+		} else if asked, err = p.withTitledNames(asked, base, sides); err != nil {
 			return nil, err
 		}
 	}

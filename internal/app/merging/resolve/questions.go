@@ -18,6 +18,8 @@ type asked struct {
 	// words are those that one side took out, and known the versions that show all readers to have them already.
 	words []string
 	known []item.ID
+	// titled are names that one side took out, and the other put into the path.
+	titled []string
 	// unshown is set if no version shows that.
 	unshown bool
 	// sentences are those that both sides changed.
@@ -33,10 +35,10 @@ func (j *joiner) askOfCopy(loser *draft) (*vault.NewAsk, error) {
 	return asked{words: loser.heldOut}.in([]byte(text)), err
 }
 
-// ask returns what a version with a draft's text asks, or nil.
-func (d *draft) ask() *vault.NewAsk { return d.asked.in(d.text) }
+// ask returns what a version with a draft's text asks at some path, or nil.
+func (d *draft) ask(path string) *vault.NewAsk { return d.asked.at(path, d.text) }
 
-func (a asked) isEmpty() bool { return len(a.words)+len(a.sentences) == 0 }
+func (a asked) isEmpty() bool { return len(a.words)+len(a.titled)+len(a.sentences) == 0 }
 
 func (a asked) with(sentences []string) asked {
 	a.sentences = slices.Concat(a.sentences, sentences)
@@ -44,7 +46,10 @@ func (a asked) with(sentences []string) asked {
 }
 
 // in returns the ask for a version with some text, or nil if that has none of it.
-func (a asked) in(text []byte) *vault.NewAsk {
+func (a asked) in(text []byte) *vault.NewAsk { return a.at("", text) }
+
+// at is in for a version that also has some path.
+func (a asked) at(path string, text []byte) *vault.NewAsk {
 	if a.isEmpty() {
 		return nil
 	}
@@ -54,6 +59,7 @@ func (a asked) in(text []byte) *vault.NewAsk {
 			ask.Words = append(ask.Words, document.Span{Start: uint32(at.Start), End: uint32(at.End)})
 		}
 	}
+	ask.Words = append(ask.Words, a.placesIn(path)...)
 	if ask.Holds = len(ask.Words) > 0; len(ask.Words) > document.MaxSpans {
 		ask.Words = nil
 	}
@@ -80,6 +86,8 @@ type Question struct {
 	Words []string
 	// Sentences are those that both sides changed.
 	Sentences []string
+	// titled are the words that the merge had in its path.
+	titled []string
 }
 
 func (q Question) isSameAs(other Question) bool {
@@ -106,10 +114,15 @@ func (s Settler) Questions(ctx context.Context, version vault.Entry) (open []Que
 		if err != nil {
 			return nil, err
 		}
-		if len(q.Words) > 0 {
+		if len(q.Words)+len(q.titled) > 0 {
 			forms := formsOf(q.Words, text, merged)
 			q.Words = slices.DeleteFunc(q.Words, func(word string) bool { return !vocabulary.Has(word) })
 			q.Words = append(q.Words, forms...)
+			for _, name := range q.titled {
+				if (len(inPath(version.Path, name)) > 0 || vocabulary.Has(name)) && !slices.Contains(q.Words, name) {
+					q.Words = append(q.Words, name)
+				}
+			}
 			q.Holds = len(q.Words) > 0
 		}
 		q.Sentences = slices.DeleteFunc(q.Sentences, func(sentence string) bool { return !strings.Contains(text, sentence) })
@@ -164,6 +177,7 @@ func (j *joiner) asks(ask document.Ask) (_ Question, text string, _ error) {
 		return quoted
 	}
 	q.Words, q.Sentences = quote(d.Asks[own].Words), quote(d.Asks[own].Sentences)
+	q.titled = titledIn(d.Path, d.Asks[own].Words)
 	return q, text, nil
 }
 

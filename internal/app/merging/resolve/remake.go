@@ -242,18 +242,15 @@ func (m *remaking) keepRemarks() error {
 
 // path is the document's from now on. [joiner.carryName] has seen to that of one which has moved.
 func (m *remaking) path() string {
-	if m.onto.Resource == m.resource && m.onto.Path == m.run.base.Path {
-		return m.run.last().Path
+	if m.onto.Resource == m.resource {
+		return m.pathOf(m.run.last())
 	}
 	return m.onto.Path
 }
 
-// pathOf is that of a save's stand-in. A title that the eraser has changed may have had what they took out.
+// pathOf is that of a save's stand-in.
 func (m *remaking) pathOf(save *draft) string {
-	if m.onto.Path != m.run.base.Path {
-		return m.onto.Path
-	}
-	return save.Path
+	return pathAfterErasure(m.run.base.Path, m.onto.Path, save.Path)
 }
 
 func (m *remaking) mode() fs.FileMode {
@@ -269,7 +266,7 @@ func (j *joiner) putFor(save *draft, in vault.Scope, w vault.Write, d *draft) (v
 	if err != nil {
 		return vault.Entry{}, err
 	}
-	w.Time, w.Ask = save.Time, d.ask()
+	w.Time, w.Ask = save.Time, d.ask(w.Path)
 	return j.Vault.PutRemade(j.ctx, in, w, save.Written, content)
 }
 
@@ -278,7 +275,7 @@ func (j *joiner) put(in vault.Scope, w vault.Write, d *draft) (vault.Entry, erro
 	if err != nil {
 		return vault.Entry{}, err
 	}
-	w.Ask = d.ask()
+	w.Ask = d.ask(w.Path)
 	return j.Vault.Put(j.ctx, in, w, content)
 }
 

@@ -330,7 +330,7 @@ func (j *joiner) hasUnseenText(moved, deletion vault.Entry) bool {
 func (j *joiner) copyOnto(parent vault.Entry, d *draft, action document.Action) (vault.Entry, error) {
 	w := vault.Write{Resource: parent.Resource, Parents: []item.ID{parent.Version}, Mode: d.Mode, Action: action}
 	if d.merged {
-		w.Ask = d.ask()
+		w.Ask = d.ask(parent.Path)
 		return j.Vault.Put(j.ctx, parent.Scope, w, bytes.NewReader(d.text))
 	}
 	content, err := j.Vault.Open(d.Scope, d.Resource, d.Version)

@@ -181,7 +181,7 @@ func (j *joiner) write(d *draft, versions []item.ID, action document.Action) (va
 	case d.Deleted:
 		return j.Vault.RemoveSeen(j.ctx, j.scope, j.resource, parents)
 	case d.merged:
-		w.Ask = d.asked.in(d.text)
+		w.Ask = d.ask(w.Path)
 		return j.Vault.Put(j.ctx, j.scope, w, bytes.NewReader(d.text))
 	default:
 		return j.Vault.Amend(j.ctx, j.scope, w)

@@ -278,7 +278,7 @@ func (j *joiner) writeOn(parent item.ID, d *draft, repeats vault.Revision) (_ va
 			return vault.Entry{}, err
 		}
 	}
-	return j.Vault.Put(j.ctx, j.scope, vault.Write{Resource: j.resource, Parents: parents, Path: d.Path, Mode: d.Mode, Time: repeats.Time, Again: true, Ask: d.ask()}, content)
+	return j.Vault.Put(j.ctx, j.scope, vault.Write{Resource: j.resource, Parents: parents, Path: d.Path, Mode: d.Mode, Time: repeats.Time, Again: true, Ask: d.ask(d.Path)}, content)
 }
 
 // spareWorkOn comes before the decline of a version, which takes all that is dormant on it. What cannot be made again waits for a review of its own.
