@@ -180,8 +180,9 @@ func (f *finding) read() error {
 }
 
 // leaveOutHidden keeps a preview from testing guesses at versions that its user is not shown. An admin has to search those, to erase them.
+// A guest has been given each of theirs, and is told which ones the team has to erase.
 func (f *finding) leaveOutHidden(current vault.Entry) (err error) {
-	if f.isShown, err = f.Catalog.ShownVersions(f.Doc()); err != nil || f.level == authority.Admin {
+	if f.isShown, err = f.Catalog.ShownVersions(f.Doc()); err != nil || f.level == authority.Admin || f.Catalog.IsGuestOf(f.Doc()) {
 		return err
 	}
 	personOf, all := f.Catalog.AuthorsIn(f.Scope.Space), len(f.log)

@@ -103,7 +103,8 @@ func TestANameThatIsCutByHandIsAskedAboutInATitleThatWasGivenMeanwhile(t *testin
 						d.Fatalf("Ana lists %q and Dan %q, and the questions are %+v", d.pathsOf(d.ana), d.pathsOf(dan), open)
 					} else if !c.asks {
 						return
-					} else if !strings.Contains(strings.ToLower(strings.Join(open[0].Words, " ")), "wojciechowska") {
+					}
+					if !strings.Contains(strings.ToLower(strings.Join(open[0].Words, " ")), "wojciechowska") {
 						d.Errorf("the question is %+v", open[0])
 					}
 					d.ana.Write("news:"+c.title, cut+"\nLater.\n", client.Saved)
