@@ -56,6 +56,13 @@ func (s *Service) Gone(b Bases) Bases {
 	return gone
 }
 
+// Without returns all but some.
+func (b Bases) Without(some Bases) Bases {
+	rest := maps.Clone(b)
+	maps.DeleteFunc(rest, func(v versionOf, _ string) bool { return some[v] != "" })
+	return rest
+}
+
 func isGone(node *replicate.Node, v versionOf) bool {
 	fate, _ := node.Eraser.Fate(v.Scope.Space, v.Scope.ID, v.Resource, v.version)
 	return fate != replicate.Untouched

@@ -42,7 +42,7 @@ func (s *Service) settingOf(ctx context.Context, doc vault.Doc) (setting, error)
 	erasures := s.Node.Eraser.CountFor(doc.Scope.Space, doc.Scope.ID, doc.Resource)
 	current, err := s.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
 	held, unread := s.notesOf(doc).HoldLatest()
-	return setting{s.texts(ctx).of(locate.Document(doc), current.Version), current.Path, held, erasures, s.BasesOf(ctx, doc, nil)}, cmp.Or(err, unread)
+	return setting{s.texts(ctx).of(locate.Document(doc), current.Version), current.Path, held, erasures, nil}, cmp.Or(err, unread)
 }
 
 func (s *Service) notesOf(doc vault.Doc) redacted.Notes {
@@ -65,6 +65,7 @@ func (s *Service) NoteUnsaved(ctx context.Context, remarked ...vault.Doc) {
 			}
 			kept[doc] = was
 		} else if now, err := s.settingOf(ctx, doc); err == nil {
+			now.bases = s.BasesOf(ctx, doc, nil)
 			kept[doc] = now
 		}
 	}

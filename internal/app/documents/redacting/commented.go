@@ -136,17 +136,19 @@ func (s *Service) renewSetting(doc vault.Doc, said bool) error {
 	c.mu.Unlock()
 	fate, _ := s.Node.Eraser.Fate(doc.Scope.Space, doc.Scope.ID, doc.Resource, was.version)
 	erased := kept && fate != replicate.Untouched && s.Node.Eraser.CountFor(doc.Scope.Space, doc.Scope.ID, doc.Resource) > was.erasures
-	bases := was.bases
-	if erased || len(s.Comments.Gone(bases)) > 0 {
+	gone := s.Comments.Gone(was.bases)
+	if erased {
 		own := s.ownRemarks(doc)
-		if bases = nil; !erased { // The text that it goes by is still there.
-			own = nil
-		}
 		s.Life.Go(func(ctx context.Context) { s.followErasure(ctx, was, own) })
-	} else if !said && !s.Node.Eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource) {
+	} else if len(gone) > 0 {
+		s.Life.Go(func(ctx context.Context) { s.followErasure(ctx, was, nil) })
+	}
+	now, err := was, error(nil) // Otherwise its text stays, for an erasure that may follow.
+	if now.bases = was.bases.Without(gone); erased || said || s.Node.Eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource) {
+		now, err = s.settingOf(doc, now.bases)
+	} else if len(gone) == 0 {
 		return nil
 	}
-	now, err := s.settingOf(doc, bases)
 	if c.mu.Lock(); err == nil {
 		c.settings[doc.Resource] = now
 	} else {

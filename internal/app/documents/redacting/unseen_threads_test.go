@@ -109,6 +109,27 @@ func TestThreadsThatAnEraserHadNotSeenKeepTheirPassages(t *testing.T) {
 	}
 }
 
+func TestOnlyTheEarlierOfTwoCommentedVersionsIsErased(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		const cut = opening + "a clerk" + ending
+		d.write(d.ana, story, named)
+		doc, first := d.byID(d.ana, story), must(d.ana.Stat(d.Context(), testnet.Doc(story)))(d).Version
+		whileOffline(d.ana, func() { d.ana.Write(story, cut, client.Local) })
+		whileOffline(d.ben, func() { d.suggest(doc, "declined", "refused") })
+		d.ana.Start()
+		time.Sleep(time.Minute)
+		whileOffline(d.ana, func() { d.unlessPending(d.ana.Erase(d.Context(), client.EraseRequest{Doc: doc, Version: first})) })
+		d.ben.Start()
+		d.ben.AwaitText(story, cut)
+		d.suggest(doc, "twice", "thrice")
+		d.ana.Start()
+		time.Sleep(2 * time.Minute)
+		if got := d.passages(d.ana, doc); got != "\"twice\" to \"thrice\", open\n\"declined\" to \"refused\", open\n" {
+			d.Errorf("Ana is shown\n%s", got)
+		}
+	})
+}
+
 // passages has a line for each thread that has one, with what it suggests.
 func (d *desk) passages(p *testnet.Peer, doc client.Doc) (all string) {
 	for _, thread := range must(p.Comments(d.Context(), doc))(d).Threads {
