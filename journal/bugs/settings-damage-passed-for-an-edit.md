@@ -6,6 +6,8 @@
 
 **Fix.** The tally keeps the file's checksum and time, from the last write or start. Other bytes under the same time are refused as damaged. The peer sets that time 4 s back, so an edit in the same tick of a coarse clock still has another.
 
+An edit is noted only once the store has opened. The first build noted it earlier, and so changed a home that it then refused as a later release's.
+
 A checksum of the whole file that an editor must delete was rejected, since it breaks the programs that edit it as the manual allows.
 
 **Test.** `TestDamageChangesNoSettingAndAnEditStillDoes` flips each bit, after a write by the peer and after an edit.

@@ -58,6 +58,19 @@ func (h *Home) imprintSettings(t *tally) (changed bool) {
 	return t.Settings != was
 }
 
+// AcceptSettings notes any edit of the settings, so that later damage shows. Call it once the store has opened:
+// a home that a later release wrote must be refused unchanged.
+func (h *Home) AcceptSettings() {
+	if h.transient != nil {
+		return
+	}
+	t, unlock := h.lockTally()
+	defer unlock()
+	if h.imprintSettings(t) {
+		h.saveTally(t)
+	}
+}
+
 // checkImprint refuses settings that have changed though nobody has written them.
 func (h *Home) checkImprint() error {
 	now, ok := h.readImprint()

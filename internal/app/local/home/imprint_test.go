@@ -13,11 +13,16 @@ import (
 func TestDamageChangesNoSettingAndAnEditStillDoes(t *testing.T) {
 	slow.Test(t)
 	dir := usedHome(t)
-	h := unlock(t, dir, "")
+	start := func() *Home {
+		h := unlock(t, dir, "")
+		h.AcceptSettings()
+		return h
+	}
+	h := start()
 	path := h.Path(SettingsFile)
 	must(t, h.Settings.Set(Settings{Listen: "127.0.0.1:7400", Gateway: "127.0.0.1:8080"}))
 	for _, last := range []string{"the peer", "an editor"} {
-		want := encode(unlock(t, dir, "").Settings.Get())
+		want := encode(start().Settings.Get())
 		whole, err := os.ReadFile(path)
 		must(t, err)
 		info, err := os.Stat(path)
@@ -40,10 +45,10 @@ func TestDamageChangesNoSettingAndAnEditStillDoes(t *testing.T) {
 		must(t, os.WriteFile(h.Path(tallyFile), tally, 0o600))
 		for _, port := range []string{"7401", "7402"} { // The second follows a start at once.
 			must(t, os.WriteFile(path, bytes.Replace(whole, []byte(h.Settings.Get().Listen), []byte("127.0.0.1:"+port), 1), 0o600))
-			if got := unlock(t, dir, "").Settings.Get().Listen; got != "127.0.0.1:"+port {
+			if got := start().Settings.Get().Listen; got != "127.0.0.1:"+port {
 				t.Fatalf("after an edit to port %s it listens on %s", port, got)
 			}
 		}
-		h = unlock(t, dir, "")
+		h = start()
 	}
 }

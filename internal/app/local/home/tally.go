@@ -94,9 +94,7 @@ func (h *Home) checkSettings() {
 	s, latest := h.Settings.Get(), t.Safeguards
 	putBack := t.isPutBack(SettingsFile, stamp{h.settingsWrite, h.settingsWrite > 0})
 	if !putBack {
-		if t.Safeguards = s.safeguards(); h.imprintSettings(t) {
-			h.saveTally(t)
-		}
+		t.Safeguards = s.safeguards()
 		h.noteWrite(t, SettingsFile, h.settingsWrite)
 	}
 	unlock()

@@ -31,9 +31,11 @@ type Visit struct {
 // sighting is who served a document, and when they were sought.
 type sighting struct {
 	hosts []links.Host
+	// holders are those of the hosts that had it when a search last found any.
+	holders []links.Host
 	trust
 	searched time.Time
-	// unsure is set if one of them did not answer that search, or with none known, any community peer.
+	// unsure is set if a holder did not answer that search, or with none known, any community peer.
 	unsure bool
 }
 
@@ -86,9 +88,13 @@ var errSomeSilent = errors.New("some community peers did not answer")
 func (s *Service) seek(resource item.ResourceID) sighting {
 	search := s.searchFor(gate.Prefix(resource[:]))
 	old, _ := s.visits.known.Get(resource)
-	hosts := joinHosts(s.hostsIn(search.answers, resource), old.hosts)
-	unsure := slices.ContainsFunc(search.silent, func(e mesh.Entry) bool { return len(hosts) == 0 || slices.Contains(keysOf(hosts), e.Key) })
-	now := sighting{hosts, old.trust, time.Now(), unsure}
+	holders := s.hostsIn(search.answers, resource)
+	hosts := joinHosts(holders, old.hosts)
+	if len(holders) == 0 {
+		holders = old.holders
+	}
+	unsure := slices.ContainsFunc(search.silent, func(e mesh.Entry) bool { return len(holders) == 0 || slices.Contains(keysOf(holders), e.Key) })
+	now := sighting{hosts, holders, old.trust, time.Now(), unsure}
 	if len(now.hosts) > 0 {
 		s.visits.known.Add(resource, now)
 	}
