@@ -28,3 +28,5 @@
 Nothing is blanked unless one of the words may be a name or is a long number, so "Monday" and "spring" change nothing. That leaves a description in small letters to the writers. A file that cannot be blanked has no repair to compare with.
 
 `TestAWriterAtTheNewPlaceReadsTheHistoryWithoutALateRedactionsName` has both kinds of edit, for a copy and a move. A writer's log, read of a named version or editor's poll now looks up the note too. The log gives a blanked version's stored size.
+
+A tester (a model) erased the very version that a repair had replaced, and the earlier ones lost their blanks, since the note named nothing any more. Its nearest ancestor now stands for it, for readers too.

@@ -44,7 +44,7 @@ func TestAWriterAtTheNewPlaceReadsTheHistoryWithoutALateRedactionsName(t *testin
 				c.cat.AwaitText(there, named)
 				long := c.cat.Write(there, named+interview, client.Replicated)
 				must(c.cat.Comment(ctx, client.CommentRequest{Doc: doc, Text: "Who?", Passage: &client.Passage{Quote: "from Ivan Petrov"}}))(t)
-				c.cat.Write(there, named+"\nA summary.\n", client.Replicated)
+				last := c.cat.Write(there, named+"\nA summary.\n", client.Replicated)
 				c.ben.Start()
 				time.Sleep(2 * time.Minute)
 
@@ -56,6 +56,8 @@ func TestAWriterAtTheNewPlaceReadsTheHistoryWithoutALateRedactionsName(t *testin
 						t.Errorf("%s reads %q", p.Self.Name, got)
 					}
 				}
+				must(c.ana.Erase(ctx, eraseOf(there, last.Version)))(t)
+				time.Sleep(time.Minute)
 				must(dan.Restore(ctx, doc, long.Version, client.WriteOptions{}))(t)
 				c.cat.AwaitText(there, edit.shown+interview)
 				all := wordsFor(t, dan, "wide") + string(must(json.Marshal(must(dan.Comments(ctx, doc))(t)))(t))

@@ -30,7 +30,12 @@ func TestOnlyAFileThatMayBeAnErasedDownloadIsAskedAbout(t *testing.T) {
 			c.ben.Stop()
 			c.ben.Start()
 
-			must(0, put("weather", unrelated[kind.ext], client.WriteOptions{}))(t)
+			if kind.ext == ".md" {
+				must(0, put("weather", unrelated[kind.ext], client.WriteOptions{}))(t)
+				wantCode(t, put("touched up", strings.ReplaceAll(named, ".\n", ", we hear.\n"), confirmed), client.CodeHeld)
+			} else { // No lengths show that two tables are unrelated.
+				wantCode(t, put("weather", unrelated[kind.ext], confirmed), client.CodeHeld)
+			}
 			wantCode(t, put("another name", edited, confirmed), client.CodeHeld)
 			wantCode(t, put("tip", unrelated[kind.ext], confirmed), client.CodeHeld) // It may have been rewritten.
 			must(0, put("tip", unrelated[kind.ext], client.WriteOptions{BringBack: true}))(t)

@@ -32,11 +32,13 @@ func TestAnAdminsOfflineErasureTakesDownOnlyWhatCameFromItsVersions(t *testing.T
 		colleague, eraser, later func(paper)
 		// unreplaced is set if the eraser has seen no clean text.
 		unreplaced bool
-		served     string
+		// between is a text before the clean one. She erases that next if it has the name.
+		between, served string
 	}{
 		"the clean text":        {colleague: update, served: clean},
-		"an edit of that":       {colleague: edit(clean + more), served: clean + more},
-		"two updates":           {colleague: func(n paper) { update(n); edit(clean + more)(n) }, served: clean + more},
+		"the erased text again": {colleague: edit(named + more)},
+		"two erasures":          {between: named + more, colleague: update, served: clean},
+		"two updates":           {colleague: func(n paper) { update(n); update(n) }, served: clean},
 		"a draft goes on":       {colleague: func(n paper) { update(n); n.reporter.Write(story, clean+more, client.Replicated) }, served: clean},
 		"her own edit adds":     {colleague: update, eraser: func(n paper) { n.editor.Write(story, clean+more, client.Local) }, served: clean},
 		"an edit of the erased": {colleague: edit(named + more), unreplaced: true},
@@ -55,9 +57,9 @@ func TestAnAdminsOfflineErasureTakesDownOnlyWhatCameFromItsVersions(t *testing.T
 			must(n.reporter.Withdraw(n.Context(), client.WithdrawRequest{Doc: doc}))(n.T)
 		}},
 		"it is deleted later": {colleague: update, later: func(n paper) { must(n.editor.Remove(n.Context(), doc, client.WriteOptions{}))(n.T) }},
-		"its text is erased later": {colleague: edit(clean + more), later: func(n paper) {
+		"its text is erased later": {colleague: update, later: func(n paper) {
 			must(n.editor.Erase(n.Context(), eraseOf(story, must(n.editor.Stat(n.Context(), doc))(n.T).Version)))(n.T)
-		}},
+		}, between: "Not yet."},
 	} {
 		for _, colleague := range []string{"online", "away"} {
 			testnet.RunVirtual(t, name+", colleague "+colleague, func(t *testing.T) {
@@ -65,6 +67,10 @@ func TestAnAdminsOfflineErasureTakesDownOnlyWhatCameFromItsVersions(t *testing.T
 				n.editor.Share(n.reporter, "paper", client.Admin)
 				erased := n.editor.Write(story, named, client.Replicated)
 				link := n.publish(story).Link
+				var second client.Written
+				if play.between != "" {
+					second = n.editor.Write(story, play.between, client.Replicated)
+				}
 				if !play.unreplaced {
 					n.editor.Write(story, clean, client.Replicated)
 				}
@@ -72,6 +78,9 @@ func TestAnAdminsOfflineErasureTakesDownOnlyWhatCameFromItsVersions(t *testing.T
 				n.serves(link, named)
 				whileOffline(n.editor, func() {
 					wantCode(t, errorOf(n.editor.Erase(t.Context(), eraseOf(story, erased.Version))), client.CodeTimeout)
+					if strings.Contains(play.between, "Petrov") {
+						wantCode(t, errorOf(n.editor.Erase(t.Context(), eraseOf(story, second.Version))), client.CodeTimeout)
+					}
 					if play.eraser != nil {
 						play.eraser(n)
 					}

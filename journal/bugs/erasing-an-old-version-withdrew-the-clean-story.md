@@ -29,11 +29,13 @@ A tester (a model) showed two faults of the last. If she came back to one host o
 
 **Test.** `TestAnAdminsOfflineErasureWithdrawsAtOnceAndSparesHerNextPublication` fails with the patch.
 
-**How the update comes back** (`publishing/spared.go`). The eraser notes the versions that had replaced the erased ones, and withdraws. No admin's device erases an update that such a withdrawal crossed until it has that note. The withdrawal is marked by its date, since a note could come after it, and earlier releases refuse a new flag.
-If the update does not follow the noted versions, any admin's device erases it. Otherwise the eraser's device repeats it, with its links, after hearing from most hosts. It does not if the story has since been withdrawn, deleted or recalled, if the update's text has been erased, or if it has missed a cut. Only that device does so, since two would write two versions, and the link names one.
+**How the update comes back** (`publishing/spared.go`). The eraser notes the later versions that she has, and withdraws. No admin's device erases an update that such a withdrawal crossed until it has that note. The withdrawal is marked by its date, since a note could come after it, and earlier releases refuse a new flag.
+If the update is not of one of those, any admin's device erases it. Otherwise the eraser's device repeats it, with its links, after hearing from most hosts. It does not if the story has since been withdrawn, deleted or recalled, if the update's text has been erased, or if it has missed a cut. Only that device does so, since two would write two versions, and the link names one.
 
-`TestAnAdminsOfflineErasureTakesDownOnlyWhatCameFromItsVersions` has 13 rows, each with the colleague online and away. The five in which the story should be up failed without the fix.
+`TestAnAdminsOfflineErasureTakesDownOnlyWhatCameFromItsVersions` plays each row with the colleague online and away.
+
+At first any successor of those versions counted too. A tester (a model) restored the erased text on top of the clean one, and the eraser's own device published it again. Ancestry does not show what a text has, and nothing is left to compare it with. A writer's recall still goes by ancestry, and by reading has that fault.
 
 **Cost.** One note. The story is down from the withdrawal's arrival until the eraser's device has caught up, and followers fetch it again. An admin's device of an earlier release erases the update, which then stays down.
 
-**Left.** Redact withdraws for good, since it cannot search an update that it has not seen. So does an erasure by someone who had seen no later text, or whose story was moved before the update.
+**Left.** Redact withdraws for good, since it cannot search an update that it has not seen. So does an erasure by someone who had not seen the update's text, or whose story was moved before the update.

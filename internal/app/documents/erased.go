@@ -12,8 +12,8 @@ import (
 )
 
 // Once a whole document has been erased, only its type and some lengths are left by which to know a download of it. So if a colleague
-// has erased one that the user kept, a file of that type which is new to the scope is asked about if its sentences or its name are as long.
-// If the download has no outline, any such file is. A yes for a file that only had the type or the name leaves the outline in force.
+// has erased one that the user kept, a file of that type which is new to the scope is asked about if its words, its sentences or its name are as long.
+// If the download is not prose or has no outline, any such file is. A yes for a file that only had the type or the name leaves the outline in force.
 
 // erasedDownload is such a document, which a file may bring back.
 type erasedDownload struct {
@@ -38,15 +38,16 @@ func (u *upload) findErased(ctx context.Context, in vault.Scope, w vault.Write) 
 	} else if err := u.read(); err != nil {
 		return err
 	}
-	file := new(revival.Reader).Matcher(ctx, revival.Sample{Content: u.head, Whole: len(u.head) <= revival.MaxCompared})()
+	sample := revival.Sample{Content: u.head, Whole: len(u.head) <= revival.MaxCompared}
+	file, words := new(revival.Reader).Matcher(ctx, sample)(), wordRunsOf(u.path, sample)
 	for _, doc := range docs {
 		kept, errKept := u.Handouts.KeptOfType(doc.Resource, u.path)
 		outlines, err := u.Handouts.OutlinesOf(doc.Resource)
 		if err := cmp.Or(errKept, err); err != nil {
 			return err
 		}
-		isLike := slices.ContainsFunc(outlines.All, file.MayComeFrom)
-		unsure := kept.AsLongAName || !outlines.Whole || !file.HasWords() && len(u.head) > 0
+		isLike := slices.ContainsFunc(outlines.All, file.MayComeFrom) || slices.ContainsFunc(outlines.All, words.MayComeFrom)
+		unsure := kept.AsLongAName || !outlines.Whole || !slices.ContainsFunc(outlines.All, revival.Outline.HasWordRuns) || !file.HasWords() && len(u.head) > 0
 		if isLike && !outlines.Answered || unsure && !kept.Answered {
 			u.erased = append(u.erased, erasedDownload{doc, isLike})
 		}

@@ -3,10 +3,12 @@ package documents
 import (
 	"context"
 	"io"
+	"path"
 	"slices"
 	"sync"
 
 	"harborline/internal/app/merging/revival"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 )
 
@@ -29,7 +31,7 @@ func (s *Service) noteKept(version vault.Entry) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.waiting) < maxToOutline {
-		o.waiting = append(o.waiting, vault.Entry{Scope: version.Scope, Resource: version.Resource, Version: version.Version, Size: version.Size})
+		o.waiting = append(o.waiting, vault.Entry{Scope: version.Scope, Resource: version.Resource, Version: version.Version, Size: version.Size, Path: path.Ext(version.Path)})
 	}
 	if !o.running {
 		o.running = true
@@ -50,12 +52,13 @@ func (o *outlining) take() []vault.Entry {
 func (s *Service) outlineKept(ctx context.Context) {
 	for some := s.outlining.take(); len(some) > 0 && ctx.Err() == nil; some = s.outlining.take() {
 		var reader revival.Reader
-		files := make([]func() revival.Matcher, len(some))
+		files, words := make([]func() revival.Matcher, len(some)), make([]revival.WordRuns, len(some))
 		for i, version := range some {
-			files[i] = reader.Matcher(ctx, s.sampleOf(version))
+			sample := s.sampleOf(version)
+			files[i], words[i] = reader.Matcher(ctx, sample), wordRunsOf(version.Path, sample)
 		}
 		for i, version := range some {
-			s.Life.LogFailure("noting a download's outline", s.noteOutline(vault.Doc{Scope: version.Scope, Resource: version.Resource}, files[i]()))
+			s.Life.LogFailure("noting a download's outline", s.noteOutline(vault.Doc{Scope: version.Scope, Resource: version.Resource}, files[i](), words[i]))
 		}
 	}
 }
@@ -73,10 +76,22 @@ func (s *Service) sampleOf(version vault.Entry) revival.Sample {
 	return revival.Sample{Content: content, Whole: err == nil}
 }
 
-func (s *Service) noteOutline(doc vault.Doc, file revival.Matcher) error {
+// wordRunsOf returns none for a file that is not prose. One edit of a table can change every row.
+func wordRunsOf(name string, file revival.Sample) revival.WordRuns {
+	if !file.Whole || !merge.IsProse(name) || !merge.IsText(file.Content) {
+		return nil
+	}
+	return revival.WordRunsOf(string(file.Content))
+}
+
+func (s *Service) noteOutline(doc vault.Doc, file revival.Matcher, words revival.WordRuns) error {
 	known, err := s.Handouts.OutlinesOf(doc.Resource)
 	if err != nil || slices.ContainsFunc(known.All, file.IsCloseTo) {
 		return err
 	}
-	return s.Handouts.NoteOutlines(doc, file.Outlines())
+	outlines := file.Outlines()
+	if len(words) > 0 {
+		outlines = append(outlines, words.Outline())
+	}
+	return s.Handouts.NoteOutlines(doc, outlines)
 }

@@ -16,9 +16,9 @@ import (
 )
 
 // An erasure of some versions withdraws their public copy at once, since its device may not be online again. That also takes down an update
-// which the device had not heard of. If the update was made from a text that had replaced the erased ones, the same device puts it back.
+// which the device had not heard of. If the update is of a later text that the eraser had, the same device puts it back.
 
-// WithdrawBut withdraws a copy of an original, but not for good what is published from some clean versions, or from their successors.
+// WithdrawBut withdraws a copy of an original, but not for good what is published from some clean versions.
 func (s *Service) WithdrawBut(ctx context.Context, original, public vault.Doc, clean []item.ID) error {
 	unlock, err := s.LockPublic(ctx, public.Scope)
 	if err != nil {

@@ -113,7 +113,7 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 	}
 	doc := vault.Doc{Scope: public.Scope, Resource: public.Resource}
 	if withdraws && !whole && public.Scope != at.Scope {
-		if clean := j.successorsOf(at, only); len(clean) > 0 {
+		if clean := j.laterThan(at, only); len(clean) > 0 {
 			if err := j.Publishing.WithdrawBut(j.ctx, at.Doc(), doc, clean); err != nil {
 				return err
 			}
@@ -139,6 +139,21 @@ func (j *job) successorsOf(at locate.Document, erased []item.ID) (next []item.ID
 		}
 	}
 	return next
+}
+
+// laterThan returns those, and the versions that build on them, the latest first.
+func (j *job) laterThan(at locate.Document, erased []item.ID) (later []item.ID) {
+	follows := map[item.ID]bool{}
+	for _, id := range j.successorsOf(at, erased) {
+		follows[id] = true
+	}
+	for _, r := range j.Node.Reader.History(at.Scope.Space, at.Resource) {
+		if follows[r.ID] = follows[r.ID] || slices.ContainsFunc(r.Parents, func(id item.ID) bool { return follows[id] }); follows[r.ID] {
+			later = append(later, r.ID)
+		}
+	}
+	slices.Reverse(later)
+	return later
 }
 
 // copiesOf returns a test of whether a public version has the bytes of one of some private ones, as they are or cleaned. In doubt it has.

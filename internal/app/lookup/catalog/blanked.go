@@ -12,6 +12,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
+	"harborline/internal/content/phrases"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -68,7 +69,7 @@ func (c *Catalog) BlanksOf(doc vault.Doc) (Blanks, error) {
 	}
 	b := Blanks{c.Vault, doc, map[item.ID]bool{}, merge.Cuts{}, nil}
 	for _, v := range r.log {
-		if v.Action == document.Accepted && len(v.Parents) == 1 && r.replaced[v.Parents[0]] && slices.Contains(r.by, v.Author) {
+		if v.Action == document.Accepted && len(v.Parents) == 1 && r.replaced[c.nearestHeld(doc, v.Parents[0])] && slices.Contains(r.by, v.Author) {
 			cuts, err := c.blankedBy(doc, v)
 			b.cuts.Add(cuts)
 			b.unread = cmp.Or(b.unread, err)
@@ -88,7 +89,7 @@ var repairs, _ = lru.New[[2]item.ID, merge.Cuts](256) // only a size below 1 fai
 
 // blankedBy returns what a version has blanked, unless none of that may be a name. The result must not be modified.
 func (c *Catalog) blankedBy(doc vault.Doc, repair vault.Revision) (merge.Cuts, error) {
-	step := [2]item.ID{repair.Parents[0], repair.Version}
+	step := [2]item.ID{c.nearestHeld(doc, repair.Parents[0]), repair.Version}
 	if cuts, known := repairs.Get(step); known {
 		return cuts, nil
 	}
@@ -98,6 +99,11 @@ func (c *Catalog) blankedBy(doc vault.Doc, repair vault.Revision) (merge.Cuts, e
 		return nil, nil
 	} else if err := cmp.Or(errBefore, errAfter); err != nil {
 		return nil, err
+	}
+	if repair.AfterGap { // The version that it replaced has been erased, with changes of its own. If the blanks do not show what stood there, all counts.
+		if gone := phrases.Lost(before, after); len(gone) > 0 {
+			after = gone.Blanked(before)
+		}
 	}
 	cuts := merge.CutsOf(before, after, false)
 	if !cuts.MayNameSomeoneIn(before) {

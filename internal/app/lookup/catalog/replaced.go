@@ -11,6 +11,7 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // When a late redaction reaches a copy or a move with new readers, the versions that it replaces still have the words.
@@ -70,7 +71,7 @@ func (c *Catalog) repairsOf(doc vault.Doc) (r repaired, _ error) {
 	var tips []item.ID
 	for _, n := range notes {
 		if len(n.Value) == len(item.ID{}) && c.Vault.NotedWith(doc.Scope, n, authority.Write) {
-			tips, r.by = append(tips, item.ID(n.Value)), append(r.by, n.Author)
+			tips, r.by = append(tips, c.nearestHeld(doc, item.ID(n.Value))), append(r.by, n.Author)
 		}
 	}
 	if len(tips) == 0 || err != nil {
@@ -83,6 +84,14 @@ func (c *Catalog) repairsOf(doc vault.Doc) (r repaired, _ error) {
 	r.replaced = withWordsOf(r.log, tips)
 	delete(r.replaced, r.current.Version)
 	return r, nil
+}
+
+// nearestHeld returns a version or, if that has been erased, the nearest one before it.
+func (c *Catalog) nearestHeld(doc vault.Doc, version item.ID) item.ID {
+	if fate, before := c.Node.Eraser.Fate(doc.Scope.Space, doc.Scope.ID, doc.Resource, version); fate == replicate.Erased {
+		return before
+	}
+	return version
 }
 
 // withWordsOf returns some versions, all that they build on, and all that was built on those alone without a repair or a review.

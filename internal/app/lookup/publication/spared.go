@@ -1,16 +1,18 @@
 package publication
 
 import (
+	"bytes"
 	"slices"
 
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
-// sparingTopic, with a public document's ID, holds the version that an erasure withdraws, and the texts that had replaced the erased ones.
+// sparingTopic, with a public document's ID, holds the version that an erasure withdraws, and the later texts that the eraser had.
 const sparingTopic = "withdrawal-spares/"
 
-// NoteSparing comes before a withdrawal that is not meant for what is published from some clean versions, or from their successors.
+// NoteSparing comes before a withdrawal that is not meant for what is published from some clean versions.
+// One that follows those does not count: it may have the erased text again, and nothing is left to compare it with.
 func (r Register) NoteSparing(original Doc, public vault.Entry, clean []item.ID) error {
 	_, err := r.Vault.SetNote(original.Scope, sparingTopic+public.Resource.String(), appendIDs(slices.Clone(public.Version[:]), clean))
 	return err
@@ -29,7 +31,7 @@ func (r Register) IsSpared(withdrawal vault.Entry, link Link) (spared, known boo
 		}
 		for _, note := range notes {
 			if note.Author == withdrawal.Author && len(note.Value) >= idSize { // One for another version spares nothing.
-				return slices.Contains(withdrawal.Parents, item.ID(note.Value)) && r.isMadeFrom(link, note.Value[idSize:]), true, nil
+				return slices.Contains(withdrawal.Parents, item.ID(note.Value)) && lists(note.Value[idSize:], link.Source), true, nil
 			}
 		}
 	}
@@ -47,6 +49,10 @@ func appendIDs(to []byte, versions []item.ID) []byte {
 		to = append(to, version[:]...)
 	}
 	return to
+}
+
+func lists(versions []byte, version item.ID) bool {
+	return slices.ContainsFunc(slices.Collect(slices.Chunk(versions, idSize)), func(id []byte) bool { return bytes.Equal(id, version[:]) })
 }
 
 // isMadeFrom reports whether what a link published is one of some versions, as [appendIDs] lists them, or follows one.
