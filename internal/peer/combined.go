@@ -136,7 +136,7 @@ func (c Combined) Status(ctx context.Context) schema.Status {
 		out.Available = r.Latest
 	}
 	out.Outdated = slices.Compact(slices.Sorted(slices.Values(out.Outdated)))
-	out.Problems = slices.Concat(out.Problems, c.Aliases.problems(), c.ownList.Problems(), c.storeProblems(), c.guardProblems(), c.unfinishedMoves(), unsaved.In(c.home).Problems())
+	out.Problems = slices.Concat(out.Problems, c.Aliases.problems(), c.ownList.Problems(), c.storeProblems(), c.guardProblems(), c.unfinishedMoves(), c.guestKeeper.Problems(), unsaved.In(c.home).Problems())
 	return out
 }
 

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
 
 // In each row Ada proposes that she and Sam replace Ed, and something happens before she applies that.
 func TestAChangeOfOwnersUndoesNothingThatItHasNotSeen(t *testing.T) {
+	slow.Test(t)
 	type cast struct {
 		*cooperative
 		ed, ada decider

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
 
@@ -23,6 +24,7 @@ func (c *cooperative) askAgain(p *testnet.Peer) (client.Suspension, error) {
 }
 
 func TestASuspensionWaitsForEveryMembersDeviceThatServesThePersonWhereNoHostReports(t *testing.T) {
+	slow.Test(t)
 	for name, makeSpace := range map[string]func(t *testing.T, c *cooperative, ana, bo, sam *testnet.Peer){
 		"no hosts": func(t *testing.T, _ *cooperative, ana, bo, sam *testnet.Peer) { sharedWithoutHosts(t, ana, bo, sam) },
 		"an expelled host": func(t *testing.T, c *cooperative, ana, bo, sam *testnet.Peer) {
@@ -62,6 +64,7 @@ func TestASuspensionWaitsForEveryMembersDeviceThatServesThePersonWhereNoHostRepo
 }
 
 func TestASuspensionWaitsForNoDeviceThatCannotServeThePersonUnasked(t *testing.T) {
+	slow.Test(t)
 	for name, prepare := range map[string]func(t *testing.T, c *cooperative, ana, bo, sam *testnet.Peer){
 		"the space has hosts": func(t *testing.T, c *cooperative, ana, bo, sam *testnet.Peer) {
 			newSpace(t, ana, "paper", c.hosts...)
@@ -100,6 +103,7 @@ func TestASuspensionWaitsForNoDeviceThatCannotServeThePersonUnasked(t *testing.T
 }
 
 func TestRetiringADeviceEndsASuspensionsWaitForIt(t *testing.T) {
+	slow.Test(t)
 	testnet.Virtual(t, func(t *testing.T) {
 		c := newCooperative(t)
 		ana, bo, sam := c.member("Ana"), c.member("Bo"), c.member("Sam")
@@ -115,7 +119,8 @@ func TestRetiringADeviceEndsASuspensionsWaitForIt(t *testing.T) {
 }
 
 func TestADeviceThatHasJoinedNoListSendsASuspendedPersonNothingInASpaceWithoutHosts(t *testing.T) {
-	for _, whose := range []string{"a member's confined device", "a guest's device"} {
+	slow.Test(t)
+	for _, whose := range []string{"a confined device", "a confined device, with the owner online", "a guest's device"} {
 		testnet.RunVirtual(t, whose, func(t *testing.T) {
 			c := newCooperative(t)
 			ana, sam := c.member("Ana"), c.member("Sam")
@@ -135,11 +140,16 @@ func TestADeviceThatHasJoinedNoListSendsASuspendedPersonNothingInASpaceWithoutHo
 			device.Write("hostless:b", "ordinary", client.Local)
 			sam.AwaitText("hostless:b", "ordinary")
 			device.Stop()
-			if done, err := c.suspend(sam); whose != "a guest's device" {
-				wantUnheard(t, done, err)
+			online := strings.HasSuffix(whose, "online")
+			if !online {
+				ana.Stop()
 			}
-			time.Sleep(time.Minute)
-			ana.Stop()
+			done, err := c.suspend(sam)
+			if wantUnheard(t, done, err); online {
+				done, err = c.askAgain(sam)
+				wantUnheard(t, done, err)
+				ana.Stop()
+			}
 			secret := device.Start().Write("hostless:secret", "after", client.Local)
 			if time.Sleep(time.Minute); holds(t, sam, secret.Blobs[0]) || allows(t, device, sam, "hostless") {
 				t.Error("the suspended person is served")

@@ -10,4 +10,4 @@
 
 **Test.** `TestADeletionSaysSoIfALeaversShareOutlivesIt`.
 
-**Cost.** That deletion waits 5 s for an admin. The web app and synced folders wait for no other peer, and still say nothing.
+**Cost.** That deletion waits 5 s for an admin. The web app and synced folders wait for no other peer. So every writer's `status` names such a story for as long as its share lasts, and the web app shows that under **To review** (`TestTheStatusTellsOfAShareThatOutlivesItsStory`).

@@ -172,10 +172,12 @@ func (v View) outlasted(id authority.RecordID, lease authority.LeaseSeconds) boo
 }
 
 // lingering returns the former hosts and members that may still hold an old lease, not knowing that they are out. It leaves out those that
-// a person has given up so as not to wait for them, and all where that lease has no end, since nothing could then end the wait.
+// a person has given up so as not to wait for them. Where that lease has no end it returns only hosts, since only those can be given up.
 func (v View) lingering(t tightening, revocation authority.RecordID) []identity.DeviceID {
-	if t.before == authority.NoLease {
+	if t.firstHosts {
 		return nil
+	} else if t.before == authority.NoLease {
+		return v.unleasedHosts(t, revocation)
 	}
 	g := v.Graph
 	hosts, abandoned := g.FormerHosts(), g.AbandonedHosts()
@@ -184,6 +186,14 @@ func (v View) lingering(t tightening, revocation authority.RecordID) []identity.
 		givenUp := slices.Contains(abandoned, device) || !slices.Contains(hosts, device) && g.Covers(removal, t.id)
 		return givenUp || slices.Contains(removal, revocation) || v.knowsOfRemoval(device, v.Votes.Latest(device)) ||
 			!slices.ContainsFunc(removal, func(id authority.RecordID) bool { return !v.outlasted(id, t.before) })
+	})
+}
+
+func (v View) unleasedHosts(t tightening, revocation authority.RecordID) []identity.DeviceID {
+	g := v.Graph
+	return slices.DeleteFunc(slices.Clone(g.FormerHosts()), func(host identity.DeviceID) bool {
+		return !g.AppointedBefore(host, t.id) || slices.Contains(g.Removal(host), revocation) || v.knowsOfRemoval(host, v.Votes.Latest(host)) ||
+			!slices.ContainsFunc(v.Tightenings.bearing, func(setting tightening) bool { return g.MayServeWithoutEnd(host, setting.id) })
 	})
 }
 

@@ -33,11 +33,13 @@ type Keeper struct {
 	changed map[item.ResourceID]time.Time
 	// writes has the scopes in which this device is no admin, and so has no work that another could do first.
 	writes map[vault.Scope]bool
+	// outliving are the shares that only an admin can end, and whose documents have ended.
+	outliving map[link]bool
 }
 
 // NewKeeper returns a keeper. Pass it every event of the vault through Handle, and call Run. Slack lengthens the pause in typing that it waits for.
 func NewKeeper(s *Service, slack time.Duration) *Keeper {
-	return &Keeper{service: s, slack: slack, wake: await.NewBell(), watched: map[item.ResourceID][]link{}, due: map[link]time.Time{}, asked: map[link]bool{}, changed: map[item.ResourceID]time.Time{}, writes: map[vault.Scope]bool{}}
+	return &Keeper{service: s, slack: slack, wake: await.NewBell(), watched: map[item.ResourceID][]link{}, due: map[link]time.Time{}, asked: map[link]bool{}, changed: map[item.ResourceID]time.Time{}, writes: map[vault.Scope]bool{}, outliving: map[link]bool{}}
 }
 
 // Review looks for shares in a space whose records or notes have changed.
@@ -134,7 +136,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			all := slices.DeleteFunc(slices.Clone(k.watched[l.Resource]), func(other link) bool { return other.original() != l.original() })
 			k.mu.Unlock()
 			err := k.service.tend(ctx, l, &k.sums, nil, func(side item.ResourceID) bool { return k.justChanged(l, side) })
-			if err == nil {
+			if k.noteOutliving(l); err == nil {
 				err = errors.Join(k.service.tellOfOthers(l, all), k.service.tellOfName(l))
 			}
 			if err == nil || errors.Is(err, errTyping) {

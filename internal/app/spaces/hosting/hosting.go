@@ -218,6 +218,9 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 	}
 	host, err := s.resolveHost(space, req.Host)
 	if err != nil {
+		if former, unknown := s.resolveAmong(space, req.Host, (*authority.Graph).HostsWithoutEnd); unknown == nil {
+			return s.hostsAfter(space, s.stopWaitingFor(ctx, space, former, req.Waiting))
+		}
 		return nil, err
 	}
 	patience := cmp.Or(time.Duration(req.Timeout), handOverWait)
@@ -243,6 +246,20 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 			WithHint("it must stay on until `harborline status` no longer says so; check there that the other hosts are up and have room")
 	}
 	return s.hostsAfter(space, err)
+}
+
+// stopWaitingFor gives up a former host that may still serve under a lease of none.
+func (s *Service) stopWaitingFor(ctx context.Context, space authority.SpaceID, former schema.Host, w schema.Waiting) error {
+	device, _ := identity.ParseDeviceID(former.Device) // describe wrote it
+	var cuts []*authority.Record
+	err := s.Ledger.Change(space, func(g *authority.Graph) (_ []*authority.Record, err error) {
+		cuts, err = records.One(g.GiveUp(s.Device, device))
+		return cuts, err
+	})
+	if err == nil {
+		_, err = s.Ledger.ConfirmRecords(ctx, catalog.RootOf(space), w, cuts...)
+	}
+	return err
 }
 
 // isLastCopy reports whether a host may be the only peer in reach that holds all of a space.
@@ -278,9 +295,13 @@ func (s *Service) awaitStatus(ctx context.Context, space authority.SpaceID, pati
 // which may be one whose dismissal is still pending.
 func (s *Service) resolveHost(space authority.SpaceID, text string) (schema.Host, error) {
 	pending := s.Ledger.PendingIn(space)
-	hosts, err := s.describe(space, func(g *authority.Graph) []identity.DeviceID {
+	return s.resolveAmong(space, text, func(g *authority.Graph) []identity.DeviceID {
 		return codec.SortIDs(slices.Concat(g.Hosts(), g.Appointed(), records.HostsCutBy(g, pending), g.Relays()))
 	})
+}
+
+func (s *Service) resolveAmong(space authority.SpaceID, text string, which func(*authority.Graph) []identity.DeviceID) (schema.Host, error) {
+	hosts, err := s.describe(space, which)
 	if err != nil {
 		return schema.Host{}, err
 	}

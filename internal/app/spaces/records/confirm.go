@@ -80,7 +80,7 @@ func (l *Ledger) confirm(ctx context.Context, in vault.Scope, w schema.Waiting, 
 			WithHint("one admin's device has to reach the host once; it is waiting for %s", l.nameDevices(in.Space, reached.Unheard))
 	} else if len(reached.Unheard) > 0 {
 		return out, schema.Errorf(schema.CodeTimeout, "not yet confirmed: %s may not have heard that the space has hosts, or of its shorter lease, and could go on sending", l.nameDevices(in.Space, reached.Unheard)).
-			WithHint("each has to reach a host once; if one is lost, retire it, or remove its user and grant them access again")
+			WithHint("each has to reach a host once; if one is lost, retire it, or remove its user and grant them access again; an owner gives up a former host with `harborline host remove`")
 	}
 	short := "no other device has it"
 	if out.Hosts > 0 {
