@@ -61,3 +61,16 @@ With no list, a peer hosts for anyone who has a card (A8). That is still so. The
 | Have the first peer start a list | A list needs a person as its keeper, and everyone then needs an invitation. It is the first option with more steps |
 
 Only the first closes it, and it changes how every network starts. `e2e/known/outsider_stores_without_a_list.py` shows the bug, and passes once the network has a list.
+
+### A check of that argument
+
+A model that had not written it tried to refute it, by reading, and could not. In the script the colleague and the outsider are set up by the same calls.
+
+| Attempt | Outcome |
+|---|---|
+| A secret that only the operator's printed card has, and that links and the directory lack | It would keep out those who learned of a peer from a link or its address, which is most outsiders. It would not keep out the one of this bug. The other peers would also have to honour it, or placement finds one host |
+| Trust the first owner, and then those whom known owners let into spaces | The second reporter of a new network is refused, and an outsider can be first |
+| Take a stranger's space, and drop it unless an operator agrees within a day | It stores the data meanwhile, and then drops a colleague's saved work |
+| Close only the gateway until there is a list or a setting | It ends the publishing, and leaves the storing. A gateway that was set up by the manual stops serving |
+
+So the argument shows that no default tells the two apart. It does not show that there is no fix: the first option above is one, at the price of a step in every network's start.

@@ -56,3 +56,16 @@ A version cites only what L held, which is the same in both. L's and R's signatu
 | Have a community peer date the version's hash | It helps only while one is in reach, and then it is a host in all but storage: the owner has to choose and trust it. Adding a host does that today |
 
 None of these was built. The text is not lost: both versions stay readable, and one answer accepts them. `e2e/known/work_that_only_readers_had_is_disputed.py` shows the dispute.
+
+### A check of that argument
+
+A model that had not written it tried to refute it, by reading. **It stands only where L reached no home peer after the write.** The known script has one in reach, so that case has a fix.
+
+| Attempt | Outcome |
+|---|---|
+| L puts the IDs of its latest versions into its person's own list, which N reads before it signs the retirement | Refutes "N saw nothing of either before one". N reads that list anyway, to learn of the spaces. What it has read by noon was signed by noon, so nobody is trusted, and the home peers see only ciphertext. N can vouch for those versions when they come, as it does for those that it had |
+| L's key moves on with time, and the old ones are erased | Refutes "L's signatures are his to make" for a theft, but N must be told when that was, which is a review. A backup has the old keys, and a replaced owner keeps them |
+| R's device dates the version by a meeting with another of the owner's devices | That device is a remaining writer, which is the case that works |
+| Take the versions as current until someone objects | A late edit then takes effect unreviewed |
+
+The first was not built, for lack of time. It needs three things. The list is sealed and sent whole, so its entry has to be small and to change seldom, such as one hash of the heads. N has to keep what it had read at noon until the space arrives. And the list's changes would show home peers when the owner writes, so a source's space must be left out.
