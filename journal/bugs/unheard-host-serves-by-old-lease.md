@@ -14,9 +14,9 @@
 
 **Relays** cast no votes, so nobody can wait for one to hear. A relay is of no use without its host, so it now serves for 60 s at most, whatever the lease (`TestARelayServesByNoLongLease`). After a change to less than that, a removal waits those 60 s in a space with relays.
 
-## After a lease of none (A14)
+## After a lease of none
 
-Nobody waited for a former host where the old lease was `none`. One that is disconnected and still serves sends the others just what a dead one does, and no time ends its right to serve. Only a person can know which it is.
+Nobody waited for a former host where the old lease was `none` (A14). One that is disconnected and still serves sends the others just what a dead one does, and no time ends its right to serve. Only a person can know which it is.
 
 **Fix.** The removal stays pending and names that host, until it says that it has heard or an owner gives it up. `host remove` does that, by revoking the host's appointment again when it is out already, so no new kind of record is needed. The first dismissal does not count, since it is made without being shown the wait. A host that left before the lease was `none`, or came after it was shortened, is not waited for.
 

@@ -1,9 +1,9 @@
 package guests
 
 import (
-	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
@@ -38,8 +38,11 @@ func (k *Keeper) Problems() (problems []string) {
 	k.mu.Unlock()
 	for _, l := range links {
 		if s := k.service; s.outlives(l) {
-			last, _ := s.Vault.Stat(l.team, l.Resource, item.ID{}) // An erased one has no path.
-			problems = append(problems, fmt.Sprintf("%q is gone, but a guest still has it: that share ends when an admin's device is online", s.Catalog.ScopePath(l.team)+":"+last.Path))
+			what := "a document of " + strconv.Quote(s.Catalog.ScopePath(l.team))
+			if last, err := s.Vault.Stat(l.team, l.Resource, item.ID{}); err == nil { // An erased one has no path.
+				what = strconv.Quote(s.Catalog.ScopePath(l.team) + ":" + last.Path)
+			}
+			problems = append(problems, what+" is gone, but a guest still has it: that share ends when an admin's device is online")
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(problems)))
