@@ -38,7 +38,7 @@ Models that wrote none of the arguments tried these, by reading. Only the case o
 
 ## Those that were refuted
 
-These are known issues, but for [the lease of `none`](bugs/unheard-host-serves-by-old-lease.md#after-a-lease-of-none). None of the other designs has been built, but for the showing half of the first: [devices no longer show those versions](hiding-what-a-repair-replaces.md), though they are still sent.
+These are known issues, but for [the lease of `none`](bugs/unheard-host-serves-by-old-lease.md). None of the other designs has been built, but for the showing half of the first: [devices no longer show those versions](hiding-what-a-repair-replaces.md), though they are still sent.
 
 | The fault | Where the argument fails | The design that would fix it | Its cost |
 |---|---|---|---|

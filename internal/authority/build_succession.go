@@ -98,9 +98,11 @@ func (g *Graph) UndoneBy(enacted []*Record) (Undoing, error) {
 		Policy:    was.Hosts != will.Hosts || !slices.Equal(was.Among, will.Among) || !slices.Equal(was.Replaceable, will.Replaceable),
 		Following: after.Following() != g.Following(),
 	}
-	for _, person := range enacted[0].Owners() {
-		if g.Undoes(Offer{Seen: enacted[0].Past()}, Terms{To: Audience{Person: person}, Scope: g.Space().Root(), Level: Admin}) {
-			u.Removed = append(u.Removed, person)
+	for _, r := range enacted {
+		for _, person := range r.Owners() {
+			if r.kind == KindSuccession && g.Undoes(Offer{Seen: r.Past()}, Terms{To: Audience{Person: person}, Scope: g.Space().Root(), Level: Admin}) {
+				u.Removed = append(u.Removed, person)
+			}
 		}
 	}
 	return u, nil

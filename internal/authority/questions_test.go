@@ -17,7 +17,7 @@ import (
 var notAsked = map[string]string{
 	"they change the graph, or only run a question":    "Add AddVoid Revised Suppose Disregarding On",
 	"they tell of the order of arrival":                "At Position BeforeGrants MaySilence Missing Past Outcome EndedBy EndsOlder LateSince",
-	"they build records, and have tests of their own":  "Follow Suspend EndPlace RemoveTeam Draft Group Grant GrantCard Admit Enrol Merge Revoke Remove Retire Exclude Propose Enact CarryOver RelayNotices Expire Horizon AgreeToLateCuts Reissue Replace SetLease Raise SetPolicy MoveGrant MoveRevoke KnowsOfHosts Elect FoundRoster RecoverRoster",
+	"they build records, and have tests of their own":  "Follow Suspend EndPlace RemoveTeam Draft Group Grant GrantCard Admit Enrol Merge Revoke Remove Retire Exclude Propose Enact CarryOver GiveUp RelayNotices Expire Horizon AgreeToLateCuts Reissue Replace SetLease Raise SetPolicy MoveGrant MoveRevoke KnowsOfHosts Elect FoundRoster RecoverRoster",
 	"they return a record by its ID, whoever holds it": "Record",
 }
 
