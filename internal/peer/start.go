@@ -209,6 +209,7 @@ func (p *Peer) openStore() (err error) {
 	}
 	p.closers = append(p.closers, p.store.Close)
 	p.home.AcceptSettings()
+	p.home.KeepRoom()
 	p.life.LogFailure("noting a restore", operator.NoteRestored(p.home.Settings, p.store.Recovery(), gone != nil))
 	var old *archive.Archive
 	if _, leavesNoTrace := fs.(*scratchfs.FS); archive.Available && !leavesNoTrace && !p.Self.IsAlias { // an archive is a file of its own

@@ -230,7 +230,6 @@ func (h *Home) Lock() error {
 			WithHint("stop it first, or pick another directory with --home")
 	}
 	h.lock = lock
-	h.keepRoom()
 	return nil
 }
 

@@ -12,8 +12,8 @@ import (
 // spareRoom is how much it keeps besides that for a second copy of its settings. It is taken in steps, since the disk may not have it all.
 const spareRoom, spareStep = 256 << 10, 32 << 10
 
-// keepRoom takes as much of that room as the disk has.
-func (h *Home) keepRoom() {
+// KeepRoom takes as much of that room as the disk has.
+func (h *Home) KeepRoom() {
 	settings, err := os.Stat(h.Path(SettingsFile))
 	if err != nil || h.lock == nil || !h.Settings.Get().Community {
 		return
@@ -32,7 +32,7 @@ func (h *Home) keepRoom() {
 func (h *Home) WithSpareRoom(write func() error) error {
 	err := write()
 	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && h.lock != nil && os.Truncate(h.Path(lockFile), 0) == nil {
-		defer h.keepRoom()
+		defer h.KeepRoom()
 		return write()
 	}
 	return err

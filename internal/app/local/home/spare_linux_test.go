@@ -19,6 +19,7 @@ func TestACommunityPeersSettingsChangeOnAFullDisk(t *testing.T) {
 	must(t, Create(dir, Contents{Settings: Settings{Community: true}, Device: identity.NewDevice(identity.NewRecovery())}))
 	h := open(t, dir)
 	must(t, h.Lock())
+	h.KeepRoom()
 	filler, err := os.Create(filepath.Join(disk, "filler"))
 	must(t, err)
 	defer filler.Close()
