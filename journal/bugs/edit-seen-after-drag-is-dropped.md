@@ -12,6 +12,7 @@
 
 **Test.** `TestAnEditThatIsFirstSeenAfterADragOutlastsWhatTheDragCrosses` fails without the fix in all three cases. `TestADragThatCrossesNothingAsksNothing` is the ordinary work.
 
-**Cost.** One more version for a file that was edited on its way.
+**Cost.** One more version for a file that was edited on its way. After a crossing Redact, the text that waits for review is not blanked, since nothing tells the edit's words from the redacted ones.
+At first the fix left such a copy listed after an erasure of the whole original, which a model tester found. It now waits for review too.
 
 **What is left.** A crash between the two versions leaves only the first, as before.

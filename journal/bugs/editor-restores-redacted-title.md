@@ -13,4 +13,4 @@ It was held in the few runs in which the erasure arrived before the folder had r
 
 **Cost.** For those four days, a copy of that story in the same directory is asked about once. So is a note that follows the same form and takes a name which a colleague has just freed.
 
-**What is left.** If a title is changed by hand and its earlier versions are then erased, nothing shows what it was. A changed file without words is not recognised.
+**What is left.** Once the blanked title has been given a proper name, the old one is no longer recognised. If a title is changed by hand and its earlier versions are then erased, nothing shows what it was. A changed file without words is not recognised.

@@ -33,6 +33,7 @@ func TestAnEditThatIsFirstSeenAfterADragOutlastsWhatTheDragCrosses(t *testing.T)
 	for name, his := range map[string]func(*desk){
 		"a deletion":  func(bob *desk) { must(bob.Remove(bob.t.Context(), testnet.Doc("news:story.md"), saved)) },
 		"a redaction": func(bob *desk) { bob.redact(testnet.Doc("news:story.md"), "Marabel") },
+		"an erasure":  func(bob *desk) { bob.erase("story.md", "") },
 		"a move": func(bob *desk) {
 			must(bob.CreateGroup(bob.t.Context(), "news/third"))
 			must(bob.Move(bob.t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/third:story.md"), saved))

@@ -151,9 +151,11 @@ func (s Settler) holdRival(ctx context.Context, taken, there, stands vault.Entry
 }
 
 // HoldSecond has a copy wait for review if its original is listed too, unless a person has brought it back.
+// So does one that began with an edit, if its original has been erased.
 func (s Settler) HoldSecond(ctx context.Context, original, copied vault.Doc) error {
 	here, there := s.Vault.Trail(original), s.Vault.Trail(copied)
-	if here.Fate != vault.FateListed || there.Fate != vault.FateListed || slices.ContainsFunc(here.Docs, func(doc vault.Doc) bool { return slices.Contains(there.Docs, doc) }) || !s.mayMend(there.Current) {
+	due := here.Fate == vault.FateListed || here.Fate == vault.FateErased && s.beganEdited(ctx, copied)
+	if !due || there.Fate != vault.FateListed || slices.ContainsFunc(here.Docs, func(doc vault.Doc) bool { return slices.Contains(there.Docs, doc) }) || !s.mayMend(there.Current) {
 		return nil
 	} else if reviewed, err := s.wasReviewed(there.Last()); reviewed || err != nil {
 		return err
