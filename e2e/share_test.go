@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -42,7 +43,21 @@ func clusterUp(t *testing.T, dir string, community, devices int) (hosts, people 
 	if len(all) != community+devices {
 		t.Fatal(o)
 	}
+	for _, p := range all {
+		claimBlockOf(t, p.Address)
+	}
 	return all[:community:community], all[community:]
+}
+
+// claimBlockOf keeps other tests off a stopped peer's port. The claim of `cluster up` ended with its process.
+func claimBlockOf(t *testing.T, address string) {
+	t.Helper()
+	at, err := net.ResolveTCPAddr("tcp", address)
+	must(t, err)
+	at.Port -= at.Port % cluster.PortBlock
+	if claim, err := net.ListenTCP("tcp", at); err == nil { // It fails if the block is claimed already.
+		t.Cleanup(func() { _ = claim.Close() })
+	}
 }
 
 func TestFolderIsReadBackByAnotherPerson(t *testing.T) {

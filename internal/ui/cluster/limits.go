@@ -16,8 +16,8 @@ const (
 	// Ports come from below the range that systems use for outgoing
 	// connections, so that a stopped peer finds its own still free.
 	firstPort, lastPort = 10000, 32000
-	// portBlock is how many of them a process claims at a time.
-	portBlock = 100
+	// PortBlock is how many of them a process claims at a time.
+	PortBlock = 100
 )
 
 // maxStarting is how many peers are set up at a time.

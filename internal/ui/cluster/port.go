@@ -16,7 +16,7 @@ var ports = struct {
 	sync.Mutex
 	next   int // counts from firstPort
 	claims []net.Listener
-}{next: rand.IntN((lastPort-firstPort)/portBlock) * portBlock}
+}{next: rand.IntN((lastPort-firstPort)/PortBlock) * PortBlock}
 
 // FreeAddress returns a loopback address on which nothing listens.
 func FreeAddress() (string, error) {
@@ -27,7 +27,7 @@ func FreeAddress() (string, error) {
 		offset := ports.next % (lastPort - firstPort)
 		ports.next++
 		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+offset))
-		if offset%portBlock != 0 {
+		if offset%PortBlock != 0 {
 			if err = wire.CheckFree(address); err == nil {
 				return address, nil
 			}
@@ -37,7 +37,7 @@ func FreeAddress() (string, error) {
 		if claim, err = net.Listen("tcp", address); err == nil {
 			ports.claims = append(ports.claims, claim)
 		} else {
-			ports.next += portBlock - 1
+			ports.next += PortBlock - 1
 		}
 	}
 	return "", fmt.Errorf("finding a free port on loopback: %w", err)
