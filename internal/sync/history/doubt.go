@@ -27,6 +27,17 @@ import (
 // ErrContentGone is a version that builds on one which was erased or lost, and needs bytes that no peer in reach has.
 var ErrContentGone = fmt.Errorf("part of its content was %w: it builds on a version that was erased or lost", ErrNotFound)
 
+// ErrContentAway is the ErrContentGone of which no erasure is known to be the cause. The bytes may only be late.
+var ErrContentAway error = contentAway{}
+
+type contentAway struct{}
+
+func (contentAway) Error() string {
+	return "part of its content has not come: it builds on a version that no peer in reach had, which may be late or lost"
+}
+
+func (contentAway) Unwrap() error { return ErrContentGone }
+
 // doubts is what a document knows of its versions that are in doubt.
 type doubts struct {
 	// unseenBy has, for each of them, the orders that had not seen it. It holds only while known is set.

@@ -20,14 +20,16 @@ import (
 // A host's lack proves nothing, so while that is a latest version the device keeps it, and calls no earlier one current.
 // Where versions build on it, a writer signs an order that lets every peer place those without it. The device then forgets
 // the bare items that a current host goes on lacking. That loses no content, and if one turns up it is taken again.
+// A comparison only raises the suspicion, since a busy host's half of it can be a minute old. The host must also refuse a request.
 //
 // A disk can damage an item, and so can all of them. A writer whose damaged copy nobody has replaced signs the same
 // order for the sake of the later versions. It keeps that copy, of which some blobs may still be good.
 
 // Orphans are the bare items that a current host has been found to lack.
 type Orphans struct {
-	// since is when each was first found so, and due are those that still were after MissingAfter.
+	// since is when each was first found so. asked are those that still were after MissingAfter, and due those of them that were then refused.
 	since map[*Entry]time.Time
+	asked map[*Entry]bool
 	due   []*Entry
 	// damaged are the documents with an item that has been found damaged here, and reviewAt is when to look at them.
 	damaged  []*Document
@@ -55,20 +57,30 @@ func (m *Orphans) reviewDamage() {
 	}
 }
 
-// Lacked follows the finding that a current host lacks a bare item. It returns how long to wait before looking again, if at all.
+// Lacked follows the finding that a current host lacks a bare item. It returns how long to wait before looking again.
+// With no wait left, the host is to be asked for the blobs.
 func (m *Orphans) Lacked(e *Entry) time.Duration {
 	s := e.Scope.Space
 	first, found := m.since[e]
 	if !found || s.n.process.Now().Sub(first) > 3*MissingAfter { // It may have had it in between.
 		first = s.n.process.Now()
 		collect.Put(&m.since, e, first)
+		delete(m.asked, e)
 	}
 	wait := MissingAfter - s.n.process.Now().Sub(first)
 	if wait <= 0 {
+		collect.Put(&m.asked, e, true)
+	}
+	return wait
+}
+
+// Refused follows a current host's word that it cannot send a bare item's blobs.
+func (m *Orphans) Refused(e *Entry) {
+	if s := e.Scope.Space; m.asked[e] && s.n.process.Now().Sub(m.since[e]) <= 4*MissingAfter {
 		m.due = append(m.due, e)
 		s.effects.WakeIn(0)
 	}
-	return wait
+	delete(m.asked, e)
 }
 
 // Tick gives up the items that no peer has supplied in time.
@@ -86,6 +98,7 @@ func (m *Orphans) Tick(s *Space) {
 	m.due = nil
 	lost.Each((*Document).forgetMissing)
 	maps.DeleteFunc(m.since, func(e *Entry, _ time.Time) bool { return e.Erased || !e.Bare() })
+	maps.DeleteFunc(m.asked, func(e *Entry, _ bool) bool { return m.since[e].IsZero() })
 }
 
 func (d *Document) forgetMissing(list []*Entry) {

@@ -31,8 +31,9 @@ type asking struct {
 	moving     bool
 	// starved is set from when every host is slow and more is waiting, until all has come.
 	starved bool
-	// unread counts the times that a reader's blobs were given up.
+	// unread counts the times that a reader's blobs were given up, and unreadLate is set if the last were only slow.
 	unread     uint64
+	unreadLate bool
 	neighbours neighbours
 	gains      gains
 	// lendAt is when to see whether neighbours can be sent more, or zero.
@@ -96,7 +97,7 @@ func (a *asking) tick() {
 		s.backfill.planIn(pace.RetryEvery)
 	}
 	if ready.Unread {
-		a.unread++
+		a.unread, a.unreadLate = a.unread+1, ready.Late
 		s.n.fetches.changed.fire()
 	}
 	if starved := a.table.Starved() || a.starved && !a.table.Idle(); starved != a.starved {

@@ -186,6 +186,11 @@ func (rd *Reader) Hurry(lacking observe.Event, list []item.ID) {
 
 func (bf *backfill) onNoBlobs(c *channel, m *protocol.NoBlobs) {
 	s := bf.space
+	for _, e := range s.Entries(m.IDs) {
+		if c.mayOrphan(e) {
+			s.Blobs.Orphans.Refused(e)
+		}
+	}
 	s.asking.table.Refused(s.n.now, c, m.IDs)
 	s.wakeAt(s.asking.table.Next())
 }

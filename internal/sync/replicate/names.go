@@ -87,6 +87,7 @@ const (
 // ErrContentGone and the rest are defined in package history.
 var (
 	ErrContentGone = history.ErrContentGone
+	ErrContentAway = history.ErrContentAway
 	ErrErased      = history.ErrErased
 	ErrNotAlone    = history.ErrNotAlone
 	ErrNotFound    = history.ErrNotFound

@@ -104,12 +104,19 @@ func (s *space) storeItem(st *layout.Stored, payload []byte, from *channel) erro
 
 // lackedBy follows the finding that the other end of a channel lacks an item.
 func (s *space) lackedBy(c *channel, e *history.Entry) {
-	if !e.Bare() || e.Erased || !c.host || s.host || c.theirs&protocol.Current == 0 {
+	if !c.mayOrphan(e) {
 		return
 	}
 	if wait := s.Blobs.Orphans.Lacked(e); wait > 0 {
 		c.delivery().fetchAgain(e.Set(), wait)
+	} else {
+		c.send(controlLane, &protocol.WantBlobs{Priority: protocol.Later, IDs: []item.ID{e.ID}})
 	}
+}
+
+// mayOrphan reports whether the other end's lack of an item would suggest that its blobs are lost.
+func (c *channel) mayOrphan(e *history.Entry) bool {
+	return e.Bare() && !e.Erased && c.host && !c.space.host && c.theirs&protocol.Current != 0
 }
 
 func (s *space) isPending(id authority.RecordID) bool { return s.pending.find(id) != nil }

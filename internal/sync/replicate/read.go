@@ -241,6 +241,8 @@ func (rd *Reader) locateBlobs(space authority.SpaceID, id item.ID) (at history.L
 		switch {
 		case !e.Bare():
 			return nil, nil
+		case !isDemanded(e) && s.asking.unreadLate:
+			return nil, ErrContentLate
 		case n.cfg.NeverWait || !isDemanded(e):
 			return nil, ErrNotHere
 		}
@@ -297,8 +299,10 @@ func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, 
 			e, index = copies[i].Carrier, copies[i].Index
 		}
 	}
-	if e == nil && d.Haunted() || e != nil && e.Erased && e.Bare() {
+	if e == nil && d.ErasedID(id) || e != nil && e.Erased && e.Bare() {
 		return history.Location{}, 0, false, ErrContentGone
+	} else if e == nil && d.Haunted() {
+		return history.Location{}, 0, false, ErrContentAway
 	} else if e == nil {
 		return history.Location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
 	}

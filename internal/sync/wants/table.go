@@ -74,6 +74,8 @@ type Ready[P comparable] struct {
 	Silent []P
 	// Unsupplied is set if blobs that nobody offers have left the table, and Unread if a reader was waiting for some.
 	Unsupplied, Unread bool
+	// Late is set if a peer in reach was asked for those of the reader, and has not refused them.
+	Late bool
 	// OverdueChanged is set if [Table.Overdue] may have another answer.
 	OverdueChanged bool
 }

@@ -234,7 +234,9 @@ func (p *player) ask() {
 		}
 		p.say("ask %s for the blobs of %s (%s)", q.To, names(q.IDs), how)
 	}
-	if r.Unread {
+	if r.Late {
+		p.say("a reader is told that it is late")
+	} else if r.Unread {
 		p.say("a reader is given up")
 	} else if r.Unsupplied {
 		p.say("some blobs are dropped")

@@ -33,6 +33,8 @@ func Error(err error) *schema.Error {
 		code  schema.Code
 		hint  string
 	}{
+		{replicate.ErrContentAway, schema.CodeUnavailable, "try again when all the hosts are in reach; if it never comes, write the document again, or restore a version that `harborline log` lists"},
+		{replicate.ErrContentLate, schema.CodeUnavailable, "try again in a moment; `harborline status` shows how far behind the space is"},
 		{replicate.ErrContentGone, schema.CodeNotFound, "unless a peer that is away has it, write the document again, or restore or erase a version; `harborline log` lists them"},
 		{vault.ErrDisputed, schema.CodeConflict, "`get --version` reads each; a writer chooses with `harborline inbox set-aside accept VERSION` or `decline VERSION`, or under To review in the app"},
 		{vault.ErrSetAside, schema.CodeNotFound, "`harborline inbox set-aside` lists its versions, which `get --version` reads and a writer can accept"},
