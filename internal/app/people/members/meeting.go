@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline/internal/authority"
@@ -30,10 +31,7 @@ func (e *Enforcer) Clear(ctx context.Context, peer identity.DeviceID) error {
 	if len(people) == 0 {
 		return nil
 	}
-	met := e.meetings.began(peer)
-	bounded, cancel := context.WithDeadline(ctx, met.Add(listWait))
-	_ = e.Mesh.AwaitMembers(bounded, met) // One that is this slow counts as out of reach.
-	cancel()
+	e.awaitList(ctx, e.meetings.with(peer))
 	for space, all := range people {
 		for _, person := range all {
 			if err := e.settleBefore(ctx, debt{space, person}, peer); err != nil {
@@ -59,6 +57,24 @@ func (e *Enforcer) listFor(spaces []authority.SpaceID) (list memberlist.ID) {
 		list = e.Mesh.BorrowMemberList(list)
 	}
 	return list
+}
+
+// awaitList waits for word of the list from after a meeting began, or until the home peers have been called in vain since then.
+func (e *Enforcer) awaitList(ctx context.Context, met *meeting) {
+	if met.unheard.Load() {
+		return
+	}
+	ctx, cancel := context.WithDeadline(ctx, met.began.Add(listWait)) // One that is this slow counts as out of reach.
+	var calling sync.WaitGroup
+	calling.Go(func() {
+		if e.Mesh.HomesAreSilent(ctx) {
+			met.unheard.Store(true)
+			cancel()
+		}
+	})
+	_ = e.Mesh.AwaitMembers(ctx, met.began) // Failing that, the list that is here counts.
+	cancel()
+	calling.Wait()
 }
 
 // peopleWithoutHosts returns who else is in each of this device's spaces that follow a list and have no hosts.
@@ -105,22 +121,29 @@ func (e *Enforcer) settleBefore(ctx context.Context, d debt, peer identity.Devic
 	return e.bringIn(ctx, d)
 }
 
-// meetings has when this device lately reached each other one.
-type meetings struct {
-	mu sync.Mutex
-	at map[identity.DeviceID]time.Time
+// meeting is this device's reaching another, over any number of connections.
+type meeting struct {
+	began time.Time
+	// unheard is set once the home peers have been called in vain.
+	unheard atomic.Bool
 }
 
-// began returns when the present meeting with a peer did. It goes by the wall clock too, since the other stops in a sleep.
-func (m *meetings) began(peer identity.DeviceID) time.Time {
+// meetings has the recent ones.
+type meetings struct {
+	mu sync.Mutex
+	at map[identity.DeviceID]*meeting
+}
+
+// with returns the present meeting with a peer. It goes by the wall clock too, since the other stops in a sleep.
+func (m *meetings) with(peer identity.DeviceID) *meeting {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
-	maps.DeleteFunc(m.at, func(_ identity.DeviceID, at time.Time) bool {
-		return max(now.Sub(at), now.Round(0).Sub(at)) > meetingLasts
+	maps.DeleteFunc(m.at, func(_ identity.DeviceID, met *meeting) bool {
+		return max(now.Sub(met.began), now.Round(0).Sub(met.began)) > meetingLasts
 	})
 	if _, has := m.at[peer]; !has {
-		collect.Put(&m.at, peer, now)
+		collect.Put(&m.at, peer, &meeting{began: now})
 	}
 	return m.at[peer]
 }
