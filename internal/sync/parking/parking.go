@@ -18,6 +18,8 @@ type Item[From any] struct {
 	// Missing is what it lacked when it came, and must not be empty.
 	Missing []item.ID
 	Until   time.Time
+	// SparedUntil keeps it past that, while a large write of its document is arriving.
+	SparedUntil time.Time
 	// Listed is set while what it needs is left to a comparison. To ask would bring that twice.
 	Listed bool
 	// Live is set if a hint or another copy has shown it to be a new write.
@@ -45,6 +47,15 @@ func (l *Lot[From]) Add(pi *Item[From]) {
 	l.list = append(l.list, pi)
 	collect.Put(&l.byID, pi.Message.Item.ID, pi)
 	collect.Put(&l.waitingFor, pi.Missing[0], append(l.waitingFor[pi.Missing[0]], pi))
+}
+
+// Spare keeps the items of a document until some time.
+func (l *Lot[From]) Spare(resource item.ResourceID, until time.Time) {
+	for _, pi := range l.list {
+		if !pi.gone && pi.Message.Item.Resource == resource {
+			pi.SparedUntil = until
+		}
+	}
 }
 
 // Find returns a parked item, or nil.

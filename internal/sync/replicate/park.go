@@ -76,6 +76,9 @@ func (p *parker) ask(pi *parkedItem) {
 
 func (p *parker) arrived(id item.ID) {
 	p.lot.Arrived(id)
+	if e := p.space.Items[id]; e != nil && e.Kind == item.Part { // A small version passes the large one that it builds on. That is slow, and not lost.
+		p.lot.Spare(e.Doc.ID, p.space.n.now.Add(2*parkFor))
+	}
 	if dropped, ok := p.givenUp[id]; ok { // What it needed was only slow.
 		delete(p.givenUp, id)
 		delete(p.stuck, dropped.resource)
@@ -154,7 +157,7 @@ func (p *parker) tick() {
 		case s.room.short() && s.due(pi.Until): // What it needs was turned away, and all is compared again once there is room.
 			p.release(pi)
 			p.forget(pi)
-		case s.due(pi.Until):
+		case s.due(pace.Later(pi.Until, pi.SparedUntil)):
 			p.release(pi)
 			p.forget(pi)
 			wait := compareEvery
