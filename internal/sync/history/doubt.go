@@ -28,15 +28,15 @@ import (
 var ErrContentGone = fmt.Errorf("part of its content was %w: it builds on a version that was erased or lost", ErrNotFound)
 
 // ErrContentAway is the ErrContentGone of which no erasure is known to be the cause. The bytes may only be late.
-var ErrContentAway error = contentAway{}
+var ErrContentAway error = contentAwayError{}
 
-type contentAway struct{}
+type contentAwayError struct{}
 
-func (contentAway) Error() string {
+func (contentAwayError) Error() string {
 	return "part of its content has not come: it builds on a version that no peer in reach had, which may be late or lost"
 }
 
-func (contentAway) Unwrap() error { return ErrContentGone }
+func (contentAwayError) Unwrap() error { return ErrContentGone }
 
 // doubts is what a document knows of its versions that are in doubt.
 type doubts struct {

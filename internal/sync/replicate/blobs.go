@@ -25,15 +25,15 @@ func checkBlobs(m *protocol.Item) error {
 var ErrNotHere = errors.New("its content is not on this device, and no peer that has it is in reach")
 
 // ErrContentLate is the ErrNotHere of blobs that a peer in reach has been asked for, and has neither sent nor refused.
-var ErrContentLate error = contentLate{}
+var ErrContentLate error = contentLateError{}
 
-type contentLate struct{}
+type contentLateError struct{}
 
-func (contentLate) Error() string {
+func (contentLateError) Error() string {
 	return "its content is still on its way, from peers that are slow to send it"
 }
 
-func (contentLate) Unwrap() error { return ErrNotHere }
+func (contentLateError) Unwrap() error { return ErrNotHere }
 
 // errMoved reports blobs that were dropped or replaced while they were being read.
 var errMoved = errors.New("the blobs have moved")

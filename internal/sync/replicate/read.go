@@ -299,14 +299,14 @@ func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, 
 			e, index = copies[i].Carrier, copies[i].Index
 		}
 	}
-	if e == nil && d.ErasedID(id) || e != nil && e.Erased && e.Bare() {
+	switch {
+	case e == nil && d.ErasedID(id), e != nil && e.Erased && e.Bare():
 		return history.Location{}, 0, false, ErrContentGone
-	} else if e == nil && d.Haunted() {
+	case e == nil && d.Haunted():
 		return history.Location{}, 0, false, ErrContentAway
-	} else if e == nil {
+	case e == nil:
 		return history.Location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
-	}
-	if e.Stub {
+	case e.Stub:
 		return history.Location{}, 0, false, ErrNotHere
 	}
 	return e.Location(), index, e.Erased, nil

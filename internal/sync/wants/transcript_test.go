@@ -234,11 +234,12 @@ func (p *player) ask() {
 		}
 		p.say("ask %s for the blobs of %s (%s)", q.To, names(q.IDs), how)
 	}
-	if r.Late {
+	switch {
+	case r.Late:
 		p.say("a reader is told that it is late")
-	} else if r.Unread {
+	case r.Unread:
 		p.say("a reader is given up")
-	} else if r.Unsupplied {
+	case r.Unsupplied:
 		p.say("some blobs are dropped")
 	}
 	if r.OverdueChanged {
