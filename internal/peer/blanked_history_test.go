@@ -16,7 +16,7 @@ func TestAWriterAtTheNewPlaceReadsTheHistoryWithoutALateRedactionsName(t *testin
 	slow.Test(t)
 	const (
 		there     = "wide:story.md"
-		named     = "The tip came from Ivan Petrov on Monday.\n\nThe port paid three times the price.\n\nThe court has the file.\n"
+		named     = "The tip came from Ivan Petrov on Monday.\n\nThe port paid three times 12000 crowns.\n\nThe court has the file.\n"
 		interview = "\nA long interview.\n"
 	)
 	blanked := strings.Replace(named, "Ivan Petrov", "[...]", 1)
@@ -26,6 +26,7 @@ func TestAWriterAtTheNewPlaceReadsTheHistoryWithoutALateRedactionsName(t *testin
 			{"Ivan Petrov", "[...]", blanked},
 			{"Monday", "Tuesday", named},
 			{"three times", "twice", named},
+			{"12000", "15000", named},
 			{"the file.", "the file now.", named},
 		} {
 			testnet.RunVirtual(t, fmt.Sprint(route, " ", edit.to), func(t *testing.T) {

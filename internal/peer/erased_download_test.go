@@ -39,6 +39,10 @@ func TestOnlyAFileThatMayBeAnErasedDownloadIsAskedAbout(t *testing.T) {
 			wantCode(t, put("another name", edited, confirmed), client.CodeHeld)
 			wantCode(t, put("tip", unrelated[kind.ext], confirmed), client.CodeHeld) // It may have been rewritten.
 			must(0, put("tip", unrelated[kind.ext], client.WriteOptions{BringBack: true}))(t)
+			if kind.ext == ".md" { // A long text has any few lengths of words somewhere, so a yes for it says nothing of the download.
+				long := strings.Repeat("word ", 2000) + strings.Repeat(" "+strings.NewReplacer(".", "x", "\n", " ").Replace(named), 2)
+				must(0, put("long", long, client.WriteOptions{BringBack: true}))(t)
+			}
 			must(0, put("top", unrelated[kind.ext], client.WriteOptions{}))(t)
 			wantCode(t, put("another name", edited, confirmed), client.CodeHeld)
 			must(0, put("another name", edited, client.WriteOptions{BringBack: true}))(t)

@@ -24,7 +24,7 @@ A second look found more. A put failed whenever a colleague saved during its upl
 
 At first any file of that type was asked about, until one yes. A tester (a model) showed that this stops an unrelated new file, and that the yes for it leaves the download unguarded. A few bits of the name would aim better, but would confirm a guess at it.
 So a download now gets an outline, as a synced folder's files do: the lengths of some of its sentences. A file is asked about if it fits that, or if its name is as long as the download's, since lengths miss a short text that was rewritten. A yes for the name alone leaves the outline in force.
-A tester (a model) then got past that with one added column, and with three changed words. So prose also gets the lengths of a few runs of five words, of which a quarter is enough.
+A tester (a model) then got past that with one added column, and with three changed words. So prose also gets the lengths of a few runs of five words, of which a quarter is enough. A long text has those by chance, so a yes for one leaves the outline in force.
 A table, an office file, a picture and a download whose outline was never noted still stand for every file of their type, until one yes. The test is `TestOnlyAFileThatMayBeAnErasedDownloadIsAskedAbout`.
 The outline is made in the background, after each download and each put of a downloaded document. It costs one reading of the file, and up to three small records for each way of dividing it.
 

@@ -19,4 +19,4 @@ A document that takes the path of a deleted one already waited for that. One tha
 
 **Cost.** A rename is remembered in memory. A new document at such a path waits for the renamed one, and hosts can tell that the two belong together.
 
-**Left.** If the peer restarts between the rename and the draft, the draft is not withheld. It is then only asked about, as a pasted passage is. Comments on such a draft, and a draft that is an office file, keep the name.
+**Left.** If the peer restarts between the rename and the draft, the draft is not withheld. A tester (a model) showed that it also keeps the name if it is renamed onto the path, or is then moved or copied. Comments on such a draft, and a draft that is an office file, keep the name.

@@ -46,8 +46,9 @@ func (u *upload) findErased(ctx context.Context, in vault.Scope, w vault.Write) 
 		if err := cmp.Or(errKept, err); err != nil {
 			return err
 		}
-		isLike := slices.ContainsFunc(outlines.All, file.MayComeFrom) || slices.ContainsFunc(outlines.All, words.MayComeFrom)
-		unsure := kept.AsLongAName || !outlines.Whole || !slices.ContainsFunc(outlines.All, revival.Outline.HasWordRuns) || !file.HasWords() && len(u.head) > 0
+		sharesRuns := slices.ContainsFunc(outlines.All, words.MayComeFrom)
+		isLike := slices.ContainsFunc(outlines.All, file.MayComeFrom) || sharesRuns && !words.AreMany()
+		unsure := sharesRuns || kept.AsLongAName || !outlines.Whole || !slices.ContainsFunc(outlines.All, revival.Outline.HasWordRuns) || !file.HasWords() && len(u.head) > 0
 		if isLike && !outlines.Answered || unsure && !kept.Answered {
 			u.erased = append(u.erased, erasedDownload{doc, isLike})
 		}

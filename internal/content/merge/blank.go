@@ -37,10 +37,10 @@ func (c Cuts) Blanked(text string) string {
 	return blanked(tokens, goes)
 }
 
-// MayNameSomeoneIn reports whether a word that was cut from a text is written as a name may be, or is a number longer than a year.
+// MayNameSomeoneIn reports whether a word that was cut from a text is written as a name may be, or is a number as long as a telephone's.
 func (c Cuts) MayNameSomeoneIn(text string) bool {
 	for w := range wordsOf(text) {
-		isNumber := len(w.text) > len("2000") && strings.ContainsFunc(w.text, unicode.IsDigit)
+		isNumber := len(w.text) > len("1000000") && strings.ContainsFunc(w.text, unicode.IsDigit)
 		if (w.form == asName || w.mayBeName() || isUnspaced(w.text) || isNumber) && !w.isStock() && c.has(w) {
 			return true
 		}

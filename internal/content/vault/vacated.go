@@ -51,7 +51,6 @@ func (v *Vault) SequelSeed(in Scope, path string) (seed [32]byte) {
 func (s *scope) following(path string) (nonce [32]byte) {
 	s.vacated.mu.Lock()
 	last, found := s.vacated.by[path]
-	delete(s.vacated.by, path)
 	s.vacated.mu.Unlock()
 	if found && s.v.node.Writes.State(s.Space, last.version) < replicate.Saved {
 		return item.SequelNonce(last.resource)

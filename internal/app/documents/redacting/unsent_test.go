@@ -34,7 +34,14 @@ func TestUnsentWorkThatIsNoPlainEditLosesTheName(t *testing.T) {
 			rename(d, "news:v2.md")
 			put(d, named+more)
 		}, current: blanked + more, kept: blanked + "\nOne.\n"},
-		"a draft that is saved twice":  {work: func(d *desk, _ string) { rename(d, "news:v1.md"); put(d, other); put(d, named+more) }, current: blanked + more, kept: other},
+		"a draft that is saved twice": {work: func(d *desk, _ string) { rename(d, "news:v1.md"); put(d, other); put(d, named+more) }, current: blanked + more, kept: other},
+		"a draft after a refused write": {work: func(d *desk, _ string) {
+			rename(d, "news:v1.md")
+			if _, err := d.ben.Put(d.Context(), testnet.Doc(story), strings.NewReader(other), client.WriteOptions{Size: 1 << 20}); err == nil {
+				d.Fatal("a short file is taken")
+			}
+			put(d, named+more)
+		}, current: blanked + more},
 		"a rename and another story":   {work: func(d *desk, _ string) { rename(d, "news:v1.md"); put(d, other) }, current: other, kept: blanked},
 		"a deletion and a draft":       {work: func(d *desk, _ string) { remove(d); put(d, named+more) }, kept: blanked + more},
 		"an edit, a deletion, a draft": {work: func(d *desk, _ string) { put(d, named+"\nOne.\n"); remove(d); put(d, named+more) }, kept: blanked + more},

@@ -24,6 +24,9 @@ func WordRunsOf(text string) (runs WordRuns) {
 	return runs
 }
 
+// AreMany reports whether the text is so long that it may match by chance.
+func (runs WordRuns) AreMany() bool { return len(runs) > 1500 }
+
 // Outline returns one that only [WordRuns.MayComeFrom] matches.
 func (runs WordRuns) Outline() Outline { return OutlineOfWords(1, runs) }
 
