@@ -19,6 +19,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/observe"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
@@ -42,7 +43,7 @@ func (p *Peer) wireMembers(files members.Files) error {
 	p.Access.Lifts, p.Spaces.MemberList = p.Members.Lifts, p.Members.Joined
 	p.Joining.OwnListing, p.Joining.Vouches = p.Members.OwnListing, p.Members.Vouches
 	p.Invitations.Enlist, p.Invitations.Welcomed = p.Members.Enlist, p.Members.Welcomed
-	p.Operator.Hosting, p.Owners.LiftsIn = p.Hosting, p.Access.LiftsIn
+	p.Operator.Hosting, p.Owners.CheckNotSuspended = p.Hosting, p.Members.CheckNotSuspended
 	return p.Members.Resume()
 }
 
@@ -68,9 +69,11 @@ func (p *Peer) tellMembers(e replicate.Event) {
 	if e.Kind == replicate.RecordsAdded && (p.role == mesh.RoleCommunity || p.Self.IsEveryday()) {
 		p.enforcer.Due.Mark(e.Space)
 	}
+	if slices.Contains([]observe.EventKind{observe.RecordsAdded, observe.FreshnessChanged, observe.ItemsErased, observe.ScopeErased}, e.Kind) && p.Self.IsEveryday() {
+		p.mesh.Restate()
+	}
 	if (e.Kind == replicate.RecordsAdded || e.Kind == replicate.FreshnessChanged) && p.Self.IsEveryday() { // A space without hosts catches up and is not current.
 		p.Teams.Due.Mark(e.Space)
-		p.mesh.Restate()
 		if e.Kind == replicate.FreshnessChanged && p.Members.OwesFollowing(e.Space) {
 			p.upkeep.Mark(e.Space)
 		}

@@ -72,3 +72,19 @@ func TestAChangeOfOwnersUndoesNothingThatItHasNotSeen(t *testing.T) {
 		})
 	}
 }
+
+func TestAGuestMakesNoSuspendedPersonAnOwner(t *testing.T) {
+	slow.Test(t)
+	testnet.Virtual(t, func(t *testing.T) {
+		c := newCooperative(t)
+		ana, sam, bo, guest := c.member("Ana"), c.member("Sam"), c.member("Bo"), testnet.Device(t, "Guest", c.hosts...)
+		newSpace(t, ana, "desk", c.hosts...)
+		ana.Share(guest, "desk", client.Admin)
+		time.Sleep(time.Minute)
+		must(c.suspend(sam))(t)
+		time.Sleep(time.Minute)
+		_, err := guest.ProposeOwners(t.Context(), client.OwnersRequest{Space: "desk", Add: []string{sam.Self.Card}})
+		wantCode(t, err, client.CodeForbidden)
+		must(guest.ProposeOwners(t.Context(), client.OwnersRequest{Space: "desk", Add: []string{bo.Self.Card}}))(t)
+	})
+}

@@ -79,6 +79,10 @@ func TestASuspensionWaitsForNoDeviceThatCannotServeThePersonUnasked(t *testing.T
 			sharedWithoutHosts(t, ana, bo, sam)
 			must(ana.Revoke(t.Context(), client.RevokeRequest{Who: sam.Self.Person, Scope: "hostless"}))(t)
 		},
+		"the space was deleted": func(t *testing.T, _ *cooperative, ana, bo, sam *testnet.Peer) {
+			sharedWithoutHosts(t, ana, bo, sam)
+			must(ana.DeleteScope(t.Context(), client.DeleteScopeRequest{Scope: "hostless"}))(t)
+		},
 		"a home peer missed the removal": func(t *testing.T, c *cooperative, ana, bo, sam *testnet.Peer) {
 			sharedWithoutHosts(t, ana, bo, sam)
 			c.hosts[0].Stop()

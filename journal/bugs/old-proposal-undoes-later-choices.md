@@ -6,9 +6,9 @@
 
 **Cause.** A succession cites what its proposal had seen, and `apply` compared only the roster with what would be in force afterwards.
 
-**Fix.** `Graph.UndoneBy` compares all three things that lapse with a seat: the roster, the policy and the list. It also asks of each new owner what an old invitation asks, whether they have lost access since. `apply` refuses and says which. A suspended person is refused as `grant` refuses them, also if the space has never known them. The new owners' cards are looked up again.
+**Fix.** `Graph.UndoneBy` compares all three things that lapse with a seat: the roster, the policy and the list. It also asks of each new owner what an old invitation asks, whether they have lost access since. `apply` refuses and says which. A suspended person is refused as `grant` refuses them, also if the space has never known them. A guest's or a confined device borrows the list for that, which the model tester "tacc" showed to be needed. The new owners' cards are looked up again, and their retirements passed on: without that, the retired laptop enrolled itself.
 
-**Test.** `TestAChangeOfOwnersUndoesNothingThatItHasNotSeen`. The fresh card has no Go test.
+**Test.** `TestAChangeOfOwnersUndoesNothingThatItHasNotSeen` and `TestAGuestMakesNoSuspendedPersonAnOwner`. The fresh card has no Go test.
 
 **Cost.** Such a change has to be proposed and approved again. `--offline` overrides all but a suspension, or an owner could hold up their own replacement for good.
 

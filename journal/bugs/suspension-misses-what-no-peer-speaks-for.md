@@ -39,4 +39,4 @@ The new test failed in about one run of 30. A member's listing had reached only 
 
 **Cost.** A device with such a space sends one request when it attaches and when its colleagues change, and its home peer sends two. No other device sends anything. A colleague's closed laptop keeps `offboard` at exit 3, though the suspension takes effect everywhere else. The keeper is told what kind of device is awaited and not whose, since that would show who worked with the person. Home peers learn how many people a device serves in such spaces, and an operator who is a member can work out who. A confined device has no secret, so any of its home peers can. `follow-list off` avoids all that.
 
-**What is left.** A device that has reached no community peer since it learned of the grant has told nobody, and the network then looks just as it would with no such grant. A guest's device leaves no statement, or any stranger could keep a suspension pending. A statement is lost if all three of its home peers leave the network while its device is away.
+**What is left.** A device that has reached no community peer since it learned of the grant has told nobody, and the network then looks just as it would with no such grant. A guest's device leaves no statement, or any stranger could keep a suspension pending. Statements are handed to new home peers when the directory changes, after the model tester "tacc" lost one by draining all three, but `drain` does not wait for that. After `device renew` the old key's statement stands until that key is retired. Letting the new key withdraw it was weighed, but a copy of the home may still serve under the old one.

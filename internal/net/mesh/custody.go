@@ -150,11 +150,19 @@ func (m *Mesh) Restate() {
 type custody struct {
 	mesh *Mesh
 	// saving keeps an older state from being written over a newer.
-	saving await.Mutex
+	saving    await.Mutex
+	handingOn job
 
 	mu      sync.Mutex
 	kept    map[identity.DeviceID]keptStatement
 	unsaved bool
+	// handed has the serial that each run of another peer is known to keep.
+	handed map[handing]uint64
+}
+
+type handing struct {
+	device identity.DeviceID
+	to     holder
 }
 
 type keptStatement struct {
@@ -163,7 +171,8 @@ type keptStatement struct {
 }
 
 func openCustody(m *Mesh) *custody {
-	c := &custody{mesh: m, kept: map[identity.DeviceID]keptStatement{}}
+	c := &custody{mesh: m, kept: map[identity.DeviceID]keptStatement{}, handed: map[handing]uint64{}}
+	c.handingOn = job{tasks: &m.tasks, work: func(context.Context) { c.handOn() }, rest: m.timing.retry}
 	for _, s := range readCache[[]statement](m, m.members.pathOf("statements")) {
 		if by, err := identity.ParseChain(s.Chain); err == nil {
 			c.kept[by.Device()] = keptStatement{s, by}
@@ -186,7 +195,7 @@ func (c *custody) answer(from *identity.Chain, s statement) *reply {
 	if refused != 0 {
 		return &reply{Refusal: refused}
 	} else if from != nil {
-		c.share(latest)
+		c.share(latest, false)
 	}
 	a := new(custodyAnswer)
 	if latest.Serial > s.Serial || !slices.Equal(latest.People, s.People) {
@@ -245,16 +254,39 @@ func (c *custody) save() error {
 	return err
 }
 
-// share leaves a statement with its person's other home peers, and takes any later one that they have.
-func (c *custody) share(s keptStatement) {
+// handOn follows a change of the directory, which may have given a person other home peers.
+func (c *custody) handOn() {
+	c.mu.Lock()
+	all := slices.Collect(maps.Values(c.kept))
+	c.mu.Unlock()
+	for _, s := range all {
+		if len(s.People) > 0 {
+			c.share(s, false)
+		}
+	}
+}
+
+// share leaves a statement with its person's other home peers, and takes any later one that they have. With again it also asks those that keep it.
+func (c *custody) share(s keptStatement, again bool) {
 	m, q := c.mesh, &membersQuery{custody: &custodyQuery{State: &s.statement}}
 	m.members.with(func(l *memberlist.List) { q.List = l.ID() })
 	for _, home := range m.directory.view().homes(s.by.Person()) {
-		if home.key() == m.config.Device.ID() || home.down() {
+		h := handing{s.by.Device(), home.holder()}
+		c.mu.Lock()
+		keeps := c.handed[h] == s.Serial
+		c.mu.Unlock()
+		if home.key() == m.config.Device.ID() || home.down() || keeps && !again {
 			continue
 		}
 		m.tasks.start(func(ctx context.Context) {
-			if a, err := askAboutMembers(ctx, m.pool.to(home.seed()), q); err == nil && a.custody != nil && a.custody.Later != nil {
+			a, err := askAboutMembers(ctx, m.pool.to(home.seed()), q)
+			if err != nil || a.custody == nil {
+				return
+			}
+			c.mu.Lock()
+			c.handed[h] = s.Serial
+			c.mu.Unlock()
+			if a.custody.Later != nil {
 				_, _ = c.keep(keptStatement{statement{Chain: s.Chain, Serial: a.custody.Later.Serial, People: a.custody.Later.People}, s.by}) // The next poll asks again.
 			}
 		})
@@ -282,7 +314,7 @@ func (c *custody) exposure(q pollQuery) (left Exposure) {
 			p.Left = p.Left&^(Unconfirmed|Regranted) | Unheard
 		}
 		left |= p.Left
-		c.share(s)
+		c.share(s, true)
 	}
 	return left
 }

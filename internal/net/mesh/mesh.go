@@ -391,6 +391,7 @@ func (m *Mesh) directoryChanged(before, after *view) {
 	if m.gossiper != nil {
 		m.gossiper.warm()
 		m.office.reroute.kick()
+		m.custody.handingOn.kick()
 		if reshaped {
 			m.office.announce.kick()
 		}

@@ -193,20 +193,20 @@ func (s *Service) IsListedAgain(ctx context.Context, person identity.PersonID) (
 		s.Mesh.MemberList(func(l *memberlist.List) { is = l.IsMember(person) })
 		return is
 	} else if s.Membership.Get() == nil {
-		return s.mayBeListedAgain(ctx, person)
+		listed, err := s.isListedInBorrowed(ctx, person)
+		return listed || err != nil // A guest is shown no listings, and so leaves the matter to the members' devices.
 	}
 	_, err := s.Lifts(ctx, person)
 	return err == nil
 }
 
-// mayBeListedAgain goes by a borrowed list. A guest is shown no listings, and so leaves the matter to the members' devices.
-func (s *Service) mayBeListedAgain(ctx context.Context, person identity.PersonID) (is bool) {
+func (s *Service) isListedInBorrowed(ctx context.Context, person identity.PersonID) (is bool, _ error) {
 	if s.Secrecy(person) != NoSource {
-		return true
+		return false, errSource()
 	}
 	found, err := s.Mesh.FindMembers(ctx, memberlist.Search{Person: person})
 	s.Mesh.SuspensionList(func(l *memberlist.List) {
 		is = slices.ContainsFunc(found, func(e *memberlist.Entry) bool { return e.Person == person && l.IsCurrent(e) })
 	})
-	return is || err != nil
+	return is, err
 }

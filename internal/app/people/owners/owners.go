@@ -48,8 +48,8 @@ type Service struct {
 	OwnKey func(secret string) (*identity.Recovery, error)
 	// IsAliasSpace reports whether a space belongs to one of this identity's aliases.
 	IsAliasSpace func(space authority.SpaceID) bool
-	// LiftsIn refuses someone who is suspended from a space.
-	LiftsIn func(ctx context.Context, space authority.SpaceID, person identity.PersonID, passedOn bool) (uint64, error)
+	// CheckNotSuspended refuses someone who is suspended from a space.
+	CheckNotSuspended func(context.Context, authority.SpaceID, identity.PersonID) error
 	// Inherit takes a source's space over, under a new alias.
 	Inherit func(context.Context, Estate, schema.Waiting) (schema.OwnerChange, error)
 }
@@ -261,6 +261,9 @@ func (s *Service) Apply(ctx context.Context, req schema.ApplyRequest) (schema.Ow
 		if !s.Self.IsAlias { // A device may have been retired since, and another linked.
 			p.cards[i], _ = s.Reach.RefreshCard(ctx, card)
 		}
+		if err := s.Ledger.Change(p.record.Space(), func(g *authority.Graph) ([]*authority.Record, error) { return g.RelayNotices(p.cards[i]) }); err != nil {
+			return schema.OwnerChange{}, err
+		}
 	}
 	return s.handOverAndEnact(ctx, p, req.Offline, req.Waiting)
 }
@@ -299,7 +302,7 @@ func (s *Service) checkNewOwners(ctx context.Context, p proposal) error {
 	})
 	for _, person := range added {
 		if err == nil {
-			_, err = s.LiftsIn(ctx, space, person, false)
+			err = s.CheckNotSuspended(ctx, space, person)
 		}
 	}
 	return err
