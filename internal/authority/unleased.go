@@ -22,7 +22,7 @@ func (g *Graph) MayServeWithoutEnd(host identity.DeviceID, setting RecordID) boo
 	appointments := g.appointmentsOf(host)
 	return len(appointments) > 0 && !slices.ContainsFunc(appointments, func(x *grant) bool {
 		return slices.ContainsFunc(slices.Collect(g.touching(x)), func(c *cut) bool {
-			return c.record.kind == KindRevoke && !c.record.ByHosts() && g.IsOwner(c.record.Signer()) && precedes(c.record.id)
+			return c.record.kind == KindRevoke && !c.record.ByHosts() && precedes(c.record.id)
 		})
 	})
 }

@@ -28,3 +28,5 @@ A host that finds only a minority's votes ahead of its own date shows that date 
 **Cost.** A host that holds its own date for a late write has one more hearing after each start.
 
 **What is left.** While the second witness is down the write is shown as late. Nobody else can know that that host had not voted.
+
+The model tester "tacc" then found that it stays late if both witnesses restart before the partition heals. That is open.
