@@ -51,8 +51,8 @@ func TestADeviceThatWasAwaySendsASuspendedPersonNothingInASpaceWithoutHosts(t *t
 			if writer == "the owner" {
 				bo = ana
 			}
-			_, err := c.suspend(sam)
-			wantCode(t, err, client.CodeTimeout)
+			done, err := c.suspend(sam)
+			wantUnheard(t, done, err)
 			listen := bo.Config.Listen
 			bo.Config.Network, bo.Config.Listen = unplugged{}, "off"
 			secret := bo.Start().Write("hostless:secret", "after", client.Local)
