@@ -23,15 +23,13 @@ func (d *desk) pathsOf(p *testnet.Peer) (all string) {
 	return all
 }
 
-func TestFilingOfflineOutlastsARedactedTitle(t *testing.T) {
+// Any part of a path that was given meanwhile may be another form of the name.
+func TestARedactedPathStandsWhole(t *testing.T) {
 	slow.Test(t)
 	for _, c := range []struct{ from, to, want string }{
-		{name + ".md", "done/" + name + ".md", "done/[...].md"},
-		{name + "/story.md", name + "/final.md", "[...]/final.md"},
-		{name + "/story.md", "done/" + name + "/story.md", "done/[...]/story.md"},
-		{name + ".md", name + "/" + name + ".md", "[...]/[...].md"},
-		{name + ".md", "Wojciechowska/" + name + ".md", "[...].md"},
-		{"Interview " + name + ".md", "done/Zosia.md", "done/Interview [...].md"},
+		{name + ".md", "Wojciechowskas tips/" + name + ".md", "[...].md"},
+		{name + ".md", "ZofiaW/" + name + ".md", "[...].md"},
+		{name + "/story.md", name + "/Zosia on the port.md", "[...]/story.md"},
 		{"story.md", "done/final.md", "done/final.md"},
 	} {
 		t.Run(c.from+" to "+c.to, func(t *testing.T) {

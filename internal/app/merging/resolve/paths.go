@@ -26,24 +26,6 @@ func MergePaths(base, first, second string) string {
 	return merged
 }
 
-// pathAfterErasure is MergePaths for an eraser's path and one that had not seen the erasure. Anything that the eraser changed may have had what they took out.
-// So a title of theirs stands, and all of their path does if the two together would keep a word that they took out of it.
-func pathAfterErasure(base, erasers, unaware string) string {
-	if erasers == base {
-		return unaware
-	} else if path.Base(erasers) != path.Base(base) {
-		unaware = path.Join(path.Dir(unaware), path.Base(erasers))
-	}
-	merged := unaware // Its blanks may have made the eraser's change already.
-	if !strings.Contains("/"+unaware, "/"+path.Dir(erasers)+"/") {
-		merged = MergePaths(base, erasers, unaware)
-	}
-	if keepsCut(base, merged, erasers) {
-		return erasers
-	}
-	return merged
-}
-
 func dirsOf(name string) []string {
 	parts := strings.Split(name, "/")
 	return parts[:len(parts)-1]
@@ -95,15 +77,13 @@ func saferName(base, first, second string) string {
 
 // givesWay reports whether the first of two changes keeps a word that the second took out, and not the other way round.
 func givesWay(base, first, second string) bool {
-	return keepsCut(base, first, second) && !keepsCut(base, second, first)
-}
-
-// keepsCut reports whether one change keeps a word that the other took out.
-func keepsCut(base, one, other string) bool {
 	wordsOf := func(name string) []string {
 		return strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r) })
 	}
-	return slices.ContainsFunc(wordsOf(base), func(word string) bool {
-		return slices.Contains(wordsOf(one), word) && !slices.Contains(wordsOf(other), word)
-	})
+	undoes := func(one, other string) bool {
+		return slices.ContainsFunc(wordsOf(base), func(word string) bool {
+			return slices.Contains(wordsOf(one), word) && !slices.Contains(wordsOf(other), word)
+		})
+	}
+	return undoes(first, second) && !undoes(second, first)
 }

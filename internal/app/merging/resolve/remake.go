@@ -242,15 +242,18 @@ func (m *remaking) keepRemarks() error {
 
 // path is the document's from now on. [joiner.carryName] has seen to that of one which has moved.
 func (m *remaking) path() string {
-	if m.onto.Resource == m.resource {
-		return m.pathOf(m.run.last())
+	if m.onto.Resource == m.resource && m.onto.Path == m.run.base.Path {
+		return m.run.last().Path
 	}
 	return m.onto.Path
 }
 
-// pathOf is that of a save's stand-in.
+// pathOf is that of a save's stand-in. A title that the eraser has changed may have had what they took out.
 func (m *remaking) pathOf(save *draft) string {
-	return pathAfterErasure(m.run.base.Path, m.onto.Path, save.Path)
+	if m.onto.Path != m.run.base.Path {
+		return m.onto.Path
+	}
+	return save.Path
 }
 
 func (m *remaking) mode() fs.FileMode {
