@@ -80,14 +80,14 @@ func (s *Service) FollowRedaction(ctx context.Context, doc vault.Doc) error {
 	was, known := s.settings.get(doc)
 	if !known {
 		return nil
-	} else if err := s.blankWithheld(was.bases.Within(ctx), doc, was); err != nil {
+	} else if err := s.blankRedacted(ctx, doc, was); err != nil {
 		return err
 	}
 	s.Life.LogFailure("pinning comments again", s.PinAgain(ctx, doc, was.bases)) // They must follow a move all the same.
 	return nil
 }
 
-func (s *Service) blankWithheld(ctx context.Context, doc vault.Doc, was setting) error {
+func (s *Service) blankRedacted(ctx context.Context, doc vault.Doc, was setting) error {
 	now, err := s.settingOf(ctx, doc)
 	if err != nil || now.erasures == 0 {
 		return err
@@ -96,11 +96,19 @@ func (s *Service) blankWithheld(ctx context.Context, doc vault.Doc, was setting)
 	if err != nil {
 		return err
 	}
-	var found []Found
 	if gone := slices.Concat(told, phrases.Lost(was.text, now.text), phrases.Redacted(was.path, now.path)); len(gone) > 0 && now.erasures > was.erasures {
-		if found, _, err = s.Find(ctx, locate.Document(doc), gone.Find); err != nil {
-			return err
-		}
+		return s.BlankWithheld(ctx, doc, gone)
+	}
+	return s.dropReplaced(ctx, doc)
+}
+
+// BlankWithheld takes some words out of this device's withheld remarks on a document. It can be repeated.
+func (s *Service) BlankWithheld(ctx context.Context, doc vault.Doc, gone phrases.List) error {
+	was, _ := s.settings.get(doc)
+	ctx = was.bases.Within(ctx)
+	found, _, err := s.Find(ctx, locate.Document(doc), gone.Find)
+	if err != nil {
+		return err
 	}
 	for _, r := range found {
 		if r.Shown && s.Node.Writes.Withheld(doc.Scope.Space, r.ID) {

@@ -130,6 +130,31 @@ func TestOnlyTheEarlierOfTwoCommentedVersionsIsErased(t *testing.T) {
 	})
 }
 
+func TestRemarksOnAnOfflineNextDraftLoseTheName(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.write(d.ana, story, named)
+		doc, draft := d.byID(d.ana, story), testnet.Doc(story)
+		whileOffline(d.ben, func() {
+			d.rename(d.ben, doc, "v1.md")
+			d.ben.Write(story, named+"\nMore.\n", client.Local)
+			d.suggest(draft, "twice", "thrice")
+			d.suggest(draft, "kept by "+name, "hidden by "+name)
+			away{d, d.ben, draft}.say(client.CommentRequest{Text: "Ring " + name + " today."})
+			away{d, d.ben, draft}.say(client.CommentRequest{Text: "Ring Anna too."})
+		})
+		d.redact(d.ana, doc)
+		d.ben.Start()
+		time.Sleep(2 * time.Minute)
+		d.wantNoTrace()
+		all := d.readable(d.ana) + d.passages(d.ana, draft)
+		for _, kept := range []string{"Ring [...] today.", "Ring Anna too.", `"thrice", open`, `"hidden by [...]"`} {
+			if !strings.Contains(all, kept) {
+				d.Errorf("%s is missing from %q", kept, all)
+			}
+		}
+	})
+}
+
 // passages has a line for each thread that has one, with what it suggests.
 func (d *desk) passages(p *testnet.Peer, doc client.Doc) (all string) {
 	for _, thread := range must(p.Comments(d.Context(), doc))(d).Threads {

@@ -9,6 +9,7 @@ import (
 	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
+	"harborline/internal/content/phrases"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -167,6 +168,8 @@ type Remarks interface {
 	FollowMove(ctx context.Context, from vault.Doc, there vault.Entry) error
 	// FollowRedaction takes out of those remarks what has been redacted from the document since they were written.
 	FollowRedaction(ctx context.Context, of vault.Doc) error
+	// BlankWithheld takes some words out of those remarks.
+	BlankWithheld(ctx context.Context, of vault.Doc, gone phrases.List) error
 	// Outlast pins the threads that rest on some versions to one that stays.
 	Outlast(ctx context.Context, in vault.Scope, resource item.ResourceID, doomed []item.ID) error
 }

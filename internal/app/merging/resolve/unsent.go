@@ -50,6 +50,7 @@ func (j *joiner) blankUnsent(u replicate.Unsettled) error {
 	err = j.blankRows(gone, nil)
 	for _, resource := range sequels {
 		err = errors.Join(err, j.joiner(j.ctx, j.scope, resource).blankRows(gone, &known))
+		err = errors.Join(err, j.Remarks.BlankWithheld(j.ctx, vault.Doc{Scope: j.scope, Resource: resource}, gone))
 	}
 	return err
 }
