@@ -69,7 +69,22 @@ func (o *Order) owesConsent() bool {
 		return false
 	}
 	return (s.auth.Graph().IsOwner(s.n.self) || o.Stage == Hidden && s.auth.Graph().DeviceLevel(s.n.self, sc.ID) == authority.Admin && len(o.revocations()) == 0) &&
-		o.backed() && !o.opposed()
+		o.backed() && !o.opposed() && (o.byAdmin() || !o.awaitsOwnWord() || o.isWithinReach())
+}
+
+// awaitsOwnWord reports whether this node may still refuse the order. A consent is final, since another device may have acted on it.
+func (o *Order) awaitsOwnWord() bool {
+	s := o.Entry.Scope.Space
+	return s.auth.Host() || s.judges() && !o.agreedBy(s.n.self)
+}
+
+// isWithinReach reports whether all that bears on a writer's order has been read, and shows no overreach. Its fellows go by their head.
+func (o *Order) isWithinReach() bool {
+	if o.head() != o {
+		return true
+	}
+	_, complete := o.fellows()
+	return complete && o.reach == noReach && o.harm() != overreach
 }
 
 // owesDate reports whether this device's consent has no date, like those of release 0.6.0, and one would still be in time.

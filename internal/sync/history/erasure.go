@@ -72,7 +72,7 @@ type Order struct {
 	unheard int
 	// told is set once one of those has come after its salvage, so that the observer could see what is still missing.
 	told bool
-	// overreached is set once this host has seen that a writer may not erase this. It then owes a refusal.
+	// overreached is set once this host, or owner's device, has seen that a writer may not erase this. It then owes a refusal.
 	overreached bool
 	// closed is set once it has been destroyed and reported.
 	closed bool
@@ -374,7 +374,7 @@ func (o *Order) advance() {
 	if !o.gather() || o.awaitsRecall() {
 		return
 	}
-	if o.Stage < Enacted && s.auth.Host() && !o.overreached && !o.byAdmin() {
+	if o.Stage < Enacted && o.awaitsOwnWord() && !o.overreached && !o.byAdmin() {
 		o.judgeReach()
 	}
 	if o.Stage == Proposed && (o.Extent == item.Missing || len(o.Targets) > 0 && (o.reportedBy(byHostEver) || o.holdsUpItem()) && !o.inForce()) && o.mark(layout.TagLinking) {

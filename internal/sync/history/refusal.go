@@ -22,11 +22,11 @@ func (o *Order) refusedBy(device identity.DeviceID) bool {
 	return slices.Contains(o.Entry.Scope.Erasures.refusals[o.Entry.ID], device)
 }
 
-// opposed reports whether the order has a refusal that counts. No host has a say against an admin.
+// opposed reports whether the order has a refusal that counts. Nobody else has a say against an admin.
 func (o *Order) opposed() bool {
 	g := o.Entry.Scope.Space.auth.Graph()
 	return o.overreached || slices.ContainsFunc(o.Entry.Scope.Erasures.refusals[o.Entry.ID], func(by identity.DeviceID) bool {
-		return by == o.Entry.Signer.Device || (g.IsHost(by) || slices.Contains(g.FormerHosts(), by)) && !o.byAdmin()
+		return by == o.Entry.Signer.Device || (g.IsHost(by) || g.IsOwner(by) || slices.Contains(g.FormerHosts(), by)) && !o.byAdmin()
 	})
 }
 
