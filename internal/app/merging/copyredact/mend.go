@@ -43,17 +43,18 @@ func (w *Watcher) mayBearOn(t text, a arrival) bool {
 	return err != nil || version.Deleted || version.Action == document.Declined || a.version == t.Version || !isLater(version, t)
 }
 
-// mendLateWork takes a removed writer's late work out of all that has been made of a text, or withdraws it. It does so once.
+// mendLateWork takes a removed writer's late work out of all that has been made of a text, or withdraws it.
+// It does so once, unless that work has counted in between: it is then given back.
 func (w *Watcher) mendLateWork(ctx context.Context, t text) error {
 	late := w.Settler.LateWork(ctx, t.Original, t.Version)
 	if late == resolve.NoLateWork || t.kind() == copylink.Published && late != resolve.RuledLate {
 		delete(w.waits, wait{t.key, true})
-		return nil
+		return w.giveBack(ctx, t)
 	} else if err := w.await(wait{t.key, true}, vouchWithin, t.Original.Scope); late == resolve.Doubted && err != nil {
 		return err
 	} else if err := w.awaitTurn(t); err != nil {
 		return err
-	} else if outcome, err := w.outcome(t.entry); outcome.Mended || err != nil {
+	} else if mended, err := w.isMended(t); mended || err != nil {
 		return err
 	} else if _, err := w.Catalog.Vault.Stat(t.Original.Scope, t.Original.Resource, t.Version); err != nil {
 		return err

@@ -63,9 +63,9 @@ func (w *Watcher) meetRivals(ctx context.Context, t text, m moves.Move) error {
 	return w.record(t, copylink.Outcome{Crossed: time.Now().Unix()})
 }
 
-// holdDisputed has a moved text wait for review while it has a removed writer's words that nobody has accepted.
+// holdDisputed has a moved text wait for review while it has a removed writer's words that nobody has accepted, and gives back those that count.
 func (w *Watcher) holdDisputed(ctx context.Context, t text) error {
-	if late := w.Settler.LateWork(ctx, t.Original, t.Version); late != resolve.RuledDisputed && late != resolve.Doubted || !w.mayWrite(t.link.In) {
+	if late := w.Settler.LateWork(ctx, t.Original, t.Version); late == resolve.RuledLate || !w.mayWrite(t.link.In) {
 		return nil
 	}
 	return w.mendLateWork(ctx, t)

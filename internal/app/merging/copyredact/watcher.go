@@ -81,6 +81,8 @@ func (w *Watcher) Handle(e vault.Event) {
 			w.index.noteOutcomes(key)
 		} else if doc, is := leftovers.Subject(e.Topic); is {
 			w.review(arrival{}, w.index.concerning(doc)...)
+		} else if doc, is := copylink.RepairOf(e.Topic); is {
+			w.review(arrival{}, w.index.concerning(doc)...)
 		}
 	case vault.Readable:
 		w.review(arrival{vault.Doc{Scope: e.Scope, Resource: e.Resource}, e.Version}, w.index.concerning(e.Resource)...)

@@ -100,11 +100,18 @@ func (j *joiner) undoIn(there vault.Entry, from item.ID, runs []lateRun) error {
 		if gone, err := j.undo(there, text, run); err != nil {
 			return err
 		} else if !gone {
-			return j.hold(there)
+			end, err := j.deleteForReview(there)
+			if err != nil {
+				return err
+			}
+			return j.noteRepair(there, end)
 		}
 	}
-	_, err := j.update(there, text)
-	return err
+	mended, err := j.update(there, text)
+	if err != nil {
+		return err
+	}
+	return j.noteRepair(there, mended)
 }
 
 // undo takes one run out of a text, and reports whether it could. Where there are new readers it only blanks
@@ -147,13 +154,18 @@ func (j *joiner) putBack(text, late, clean *draft) (bool, error) {
 
 // hold deletes a document, and leaves its text behind for review.
 func (j *joiner) hold(there vault.Entry) error {
-	if there.Deleted {
-		return nil
-	} else if _, err := j.copyOnto(there, &draft{Entry: there}, document.Saved); err != nil {
-		return err
-	}
-	_, err := j.Vault.RemoveSeen(j.ctx, there.Scope, there.Resource, []item.ID{there.Version})
+	_, err := j.deleteForReview(there)
 	return err
+}
+
+// deleteForReview is hold, and returns the deletion.
+func (j *joiner) deleteForReview(there vault.Entry) (vault.Entry, error) {
+	if there.Deleted {
+		return there, nil
+	} else if _, err := j.copyOnto(there, &draft{Entry: there}, document.Saved); err != nil {
+		return there, err
+	}
+	return j.Vault.RemoveSeen(j.ctx, there.Scope, there.Resource, []item.ID{there.Version})
 }
 
 // holdChanges holds what an edit has come to in a document, unless that is as it was before.
