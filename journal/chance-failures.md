@@ -50,3 +50,12 @@ A build with `go test -overlay` slept for up to 400 ms between the steps of a fo
 - **Moving every test to virtual time** would end the races with timers, but also the only runs that show them. Such tests also run one after another, so CI would take longer.
 
 CI now runs four tests of whole peers at once on a stage's four cores, where it ran eight. Its untimed stages come after the timed ones, where they ran beneath them, which makes it some minutes longer. Whether either makes failures rarer was not measured.
+
+## Others
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestNothingIsLostAndNothingReturns` | [The product's](bugs/crossed-edit-hidden-after-an-erasure.md). It failed on 4 of about 50 fresh seeds, and on none of about 630 after the fix | Fixed |
+| `TestClusterRestartsAndStops` | The test's, by reading. `cluster up` claims ports only while it runs, and another process took a stopped peer's port | The test claims them |
+
+Three passes of the tests that go by the real clock, without the browser's or the race detector, and with about 25 at once on 8 cores, found no other.

@@ -44,6 +44,26 @@ func TestARewordingBesideACorrectedDayHoldsNothing(t *testing.T) {
 	})
 }
 
+func TestAClashHoldsOnlyTheStoriesThatHaveItsPhrase(t *testing.T) {
+	testnet.Virtual(t, func(t *testing.T) {
+		const story, other = "The board met in private on Tuesday and awarded the contract.\n", "The bishops spoke in private last year, and said nothing.\n"
+		c := colleaguesIn(t)
+		dan := testnet.Device(t, "Dan", c.host)
+		base := c.begin(story)
+		c.fork(c.ana, base, "The board met behind closed doors on Tuesday, where it awarded the contract.\n")
+		c.fork(c.ana, base, "The board met in private on that morning and awarded the contract.\n")
+		if q := c.awaitQuestion(c.ana, "news:story.md"); !q.Holds || !slices.Equal(q.Words, []string{"private"}) {
+			t.Fatalf("the question is %+v", q)
+		}
+		granted := must(c.ana.Grant(t.Context(), client.GrantRequest{Who: dan.Self.Card, Scope: "news", Level: client.Read, NoHistory: true}))(t)
+		must(dan.Join(t.Context(), granted.Link))(t)
+		c.ana.Write("news:church.md", other, client.Saved)
+		dan.AwaitText("news:church.md", other)
+		c.ana.Write("news:notes.md", "Check this: the board met in private on some day.\n", client.Saved)
+		c.wantClosedTo(dan, "news:notes.md")
+	})
+}
+
 func TestAReaderIsToldOfTheDocumentsThatWaitForReview(t *testing.T) {
 	testnet.Virtual(t, func(t *testing.T) {
 		const doc = "news:story.md"

@@ -5,5 +5,5 @@
 - **Cause.** A withdrawal outlasts a restore by being in the person's list, and a confined device published none.
 - **Fix.** Such a device keeps a list of its own with the home peers, sealed to itself alone.
 - **Cost.** One small list in the mailbox for each confined device.
-- **What no design removes.** A page can keep nothing outside the browser's storage, and has no identity of a file to go by. So such a restore is like a snapshot of a whole disk, with [the same limits](../../docs/reference/limits.md#limits-of-the-design).
+- **What no design removes.** A page can keep nothing outside the browser's storage, and has no identity of a file to go by. So such a restore is like a snapshot of a whole disk, with [the same limits](../../docs/known-issues.md#with-no-known-fix).
 - **Test.** `TestAPhonesWithdrawalOutlastsARestoreThatItCannotNotice`.

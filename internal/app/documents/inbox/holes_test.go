@@ -27,7 +27,7 @@ func TestTheFloorNeverCoversWhatIsUnread(t *testing.T) {
 				t.Fatalf("with %d unread, number %d counts as read: %v", unread, i, read)
 			}
 		}
-		if kept := c.holesBeside(marks{}); len(m.List) > all-unread+maxHoles || len(kept) != min(unread, maxHoles) {
+		if kept := c.holesBeside(marks{}); len(m.List) != all-unread+min(unread, maxHoles) || len(kept) != min(unread, maxHoles) {
 			t.Errorf("with %d unread there are %d marks, and %d holes", unread, len(m.List), len(kept))
 		}
 	}
