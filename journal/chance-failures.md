@@ -57,5 +57,6 @@ CI now runs four tests of whole peers at once on a stage's four cores, where it 
 |---|---|---|
 | `TestNothingIsLostAndNothingReturns` | [The product's](bugs/crossed-edit-hidden-after-an-erasure.md). It failed on 4 of about 50 fresh seeds, and on none of about 630 after the fix | Fixed |
 | `TestClusterRestartsAndStops` | The test's, by reading. `cluster up` claims ports only while it runs, and another process took a stopped peer's port | The test claims them |
+| Any test of whole peers, under the race detector | [The product's](bugs/flags-read-outside-the-lock.md), seen once | Fixed |
 
 Three passes of the tests that go by the real clock, without the browser's or the race detector, and with about 25 at once on 8 cores, found no other.
